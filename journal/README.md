@@ -13,14 +13,19 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [void-leases](decisions/void-leases.md): a silent node loses its shared locks with its lease, and keeps its mount.
 - [pages-of-a-dead-node](decisions/pages-of-a-dead-node.md): only changes to the files that it had mapped wait until their pages are gone.
 - [read-gate](decisions/read-gate.md): fanotify holds up the reads that a silent node's kernel would answer by itself.
+- [freezing-the-jobs](decisions/freezing-the-jobs.md): rejected, since only the operator can say who they are.
 - [slot-protocol](decisions/slot-protocol.md): a lobby of heartbeats, for recoverers that have no slot yet.
 - [rejoining](decisions/rejoining.md): a mount that outlives its node: the model's rules, what a job is, and what keeps jobs from failing.
+- [retained-locks](decisions/retained-locks.md): the view lists a dead node until its successor has taken up its advisory locks, and only their rivals wait.
+- [giving-locks-back](decisions/giving-locks-back.md): how a successor proves that nobody has missed a dead node's advisory locks.
 - [file-handles](decisions/file-handles.md): node ids that lead to their files on every node, and what it took for ids to come back.
 - [gateways](decisions/gateways.md): NFS-Ganesha and Samba on a node that can die, listings while jobs publish, 32-bit programs and `updatedb`.
-- [after-a-fault](decisions/after-a-fault.md): where the waits go, a successor's first seconds, and why jobs are still barred.
+- [after-a-fault](decisions/after-a-fault.md): where the waits go, a successor's first seconds, why jobs were barred, and what is left once busy nodes are fenced early.
+- [what-a-death-costs](decisions/what-a-death-costs.md): the timeline of a stop on 64 nodes, and the work that the survivors did for nothing.
 - [early-fences](decisions/early-fences.md): a node that will rejoin states a short patience and lease, and more when it is late.
 - [crowds](decisions/crowds.md): a thousand nodes: unrest, witnesses, a clerk, one reset for all, 2,048 slots, and the drills on real processes.
 - [many-machines](decisions/many-machines.md): up to 1,024 nodes on 64 machines, and what stops the rate from growing.
+- [typed-questions](decisions/typed-questions.md): one enum of channels, and one `ask`.
 - [turning-features-on](decisions/turning-features-on.md): a feature is announced, and then active.
 - [multipath](decisions/multipath.md): several paths under one fence, and a proof in place of a timeout.
 - [choosing-paths](decisions/choosing-paths.md): two paths in use, and spares that stay logged in.
@@ -37,6 +42,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [wake-ups](decisions/wake-ups.md): what the farm's tail is made of, and the variants that did not shorten it.
 - [the-farms-tail](decisions/the-farms-tail.md): why the p99 is 10 ms, why a backlog stays, and polling on a machine that wakes slowly.
 - [cost-of-an-operation](decisions/cost-of-an-operation.md): where an operation's microseconds go, the floor, and what each change took away.
+- [cold-caches](decisions/cold-caches.md): the steps of a publish, freed blocks that are used again first, and layouts of the code that gained nothing.
 - [file-ids](decisions/file-ids.md): an id names its creator, so a create sends no message.
 - [hot-directories](decisions/hot-directories.md): the plain lock, ranges of names and a holder, all built and measured.
 - [directory-owners](decisions/directory-owners.md): one owner serves every change of a shared directory, and a file's lock is the lease on its names.
@@ -44,9 +50,11 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [hot-directory-queue](decisions/hot-directory-queue.md): why a hot directory's queue never drained.
 - [permission-checks](decisions/permission-checks.md): half of a holder's work was the kernel checking permissions.
 - [trails](decisions/trails.md): the locks of a deep path are fetched side by side.
+- [cold-reads](decisions/cold-reads.md): requests by their cause, trails told by the parent, no guess among logs, and designs for a shorter grant.
 - [late-requests](decisions/late-requests.md): keeping a holder from serving a node that has been recovered.
 - [fresh-files](decisions/fresh-files.md): the second miss fetches a directory, measured with real programs; a job's start; `READDIRPLUS`.
 - [prefetching](decisions/prefetching.md): locks, inodes and small files come in bulk ahead of a walk, and the node polls for its next call.
+- [renames-take-turns](decisions/renames-take-turns.md): a rename waits until the other kernels have followed, and one lock keeps two from waiting for each other.
 - [name-locks](decisions/name-locks.md): a second lock for each directory; built, measured, and removed.
 - [moving-directories](decisions/moving-directories.md): a move locks its own ancestors, and not the whole tree.
 - [advisory-locks](decisions/advisory-locks.md): each node records only its own `flock` and `fcntl` locks.
@@ -56,12 +64,14 @@ One file for each: the problem, the options with their figures, and the wrong gu
 
 - [forged-metadata](decisions/forged-metadata.md): blocks and commits have a keyed seal in place of a checksum.
 - [one-tree](decisions/one-tree.md): one B+tree a file, with versions in its pointers.
+- [block-store](decisions/block-store.md): one type moves file data. A write needs a claim or a lock, and a read gives only checked bytes.
 - [write-back](decisions/write-back.md): space is reserved at `write`, and blocks are chosen late.
 - [write-behind](decisions/write-behind.md): early writes that decide nothing, and `copy_file_range` inside the node.
 - [data-checksums](decisions/data-checksums.md): items of their own, each right or unknown after any crash.
 - [slow-writes](decisions/slow-writes.md): small writes wait for wake-ups, and why one connection ends at 2,700 MiB/s.
 - [node-cache](decisions/node-cache.md): what the node keeps of files' bytes, when that goes, and why counting bytes did not bound memory.
 - [carried-data](decisions/carried-data.md): why a small file's `close` still waits for two writes.
+- [round-trips-of-a-write](decisions/round-trips-of-a-write.md): a commit is read back beside its write, the last block stays in memory, and what did not speed up streams.
 - [lost-writes](decisions/lost-writes.md): the inode counts the write-backs that failed, so any node's `fsync` reports them.
 - [unmap](decisions/unmap.md): an UNMAP is a write; where free space is remembered across a crash.
 - [bad-sectors](decisions/bad-sectors.md): spares below the file system, and a table that travels with the view.
@@ -71,6 +81,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [full-preallocation](decisions/full-preallocation.md): space set aside is filled with zeros if the tree has no room to cut it.
 - [age](decisions/age.md): long runs are kept for large files.
 - [growing](decisions/growing.md): room is kept for the tables, and the rest is appended.
+- [several-luns](decisions/several-luns.md): one disk made of many, a heartbeat that waits for all, and a count that shows an old copy.
 - [room-to-grow](decisions/room-to-grow.md): feature flags, spare bytes, and ranges of protocol versions.
 - [running-a-studio](decisions/running-a-studio.md): damaged names, what `top` shows, times of birth, and the packages.
 - [fsck-walk](decisions/fsck-walk.md): a walk in sorted waves, with no table of inodes.
@@ -80,6 +91,8 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [quotas](decisions/quotas.md): a label in each inode, counters for each slot, and allowances.
 - [trash](decisions/trash.md): removed files stay where they are, and records keep them as names do.
 - [trash-clocks](decisions/trash-clocks.md): the trash compares no two clocks before it deletes.
+- [snapshots](decisions/snapshots.md): two epochs for each, copies made at the commit, and deadlists.
+- [no-upper-layers](decisions/no-upper-layers.md): an overlay's upper layer is refused, as on NFS.
 - [flags-and-overlays](decisions/flags-and-overlays.md): flags as part of the permissions, and two causes of `ESTALE` in an overlay.
 - [busiest-jobs](decisions/busiest-jobs.md): counting by process, only while somebody watches.
 - [salvage](decisions/salvage.md): what is kept of a journal that has lost a commit, and why the volume is walked first.
@@ -89,14 +102,19 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [kernel-boundary](decisions/kernel-boundary.md): the node checks rights, each name has its own inode, and nobody looks at a caller's system call.
 - [gates](decisions/gates.md): the kernel keeps names again, behind their directories' attributes, and a file handle expires them.
 - [what-fuse-forces-on-names](decisions/what-fuse-forces-on-names.md): which faults of names no server can mend, by the kernel's source.
+- [what-counts-as-outside](decisions/what-counts-as-outside.md): the terms of a proof that only Linux, Ganesha or Samba can help, and thirteen verdicts.
+- [what-calls-wait-for](decisions/what-calls-wait-for.md): sampling for `top`, `check-node`, and room for 1,024 slots.
 - [what-fuse-forces-on-bytes](decisions/what-fuse-forces-on-bytes.md): the same for bytes, sizes and waits, with three proofs that failed.
 - [no-page-cache-for-reads](decisions/no-page-cache-for-reads.md): two attempts at shared mappings on RHEL 9, and why no choice of files is exact.
 - [where-the-kernel-does-not-ask](decisions/where-the-kernel-does-not-ask.md): each such case, and what the node does about it.
-- [single-user-mounts](decisions/single-user-mounts.md): a node that cannot see every caller serves only its own user.
+- [no-zero-range](decisions/no-zero-range.md): `FALLOC_FL_ZERO_RANGE` is refused, since either it or a read had to fail.
+- [single-user-mounts](decisions/single-user-mounts.md): a node that cannot see every caller first served only its own user, and is now refused. The alert for mounts that are running.
 - [mapped-pages](decisions/mapped-pages.md): a dirty page is a write; and an `i_size` that can be raised but not lowered.
+- [writable-mappings](decisions/writable-mappings.md): an option, so that by default the kernel holds no dirty page; and how the checkers judge cached reads.
+- [cached-reads](decisions/cached-reads.md): read-only descriptors use the page cache, and each read still asks the node.
 - [witnesses-of-dropped-pages](decisions/witnesses-of-dropped-pages.md): a copy into a dropped page fails the next confirmation.
 - [mappers](decisions/mappers.md): reads of a file that is mapped for writing go to its node, so that pinned pages stay.
-- [appends-in-pieces](decisions/appends-in-pieces.md): a cut write is written ahead from private memory, or else waits or ends short.
+- [appends-in-pieces](decisions/appends-in-pieces.md): a cut write is written ahead from its caller's memory, or else waits or ends short.
 - [kernel-caches](decisions/kernel-caches.md), [kernel-races](decisions/kernel-races.md): the first boundary, which those replaced, and what it taught.
 - [killed-callers](decisions/killed-callers.md): a killed caller is answered at once, and its call runs on unheard.
 - [threads](decisions/threads.md): three bounded pools, each with a reserve.
@@ -112,7 +130,9 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [simulation-model](decisions/simulation-model.md): record every answer, and search for an order afterwards.
 - [kernel-model](decisions/kernel-model.md): Linux, modelled behind the bytes of `/dev/fuse`, and held against the real one.
 - [recovery-tests](decisions/recovery-tests.md): stopping real processes at an exact step.
+- [guests-and-probes](decisions/guests-and-probes.md): tests on Debian's kernels under a clock of instructions, and probes in place of versions.
 - [running-the-tests](decisions/running-the-tests.md): namespaces for each test, and the steps side by side.
+- [compiling-futures-once](decisions/compiling-futures-once.md): boxes at the edges of crates take a third off the build.
 - [one-rig](decisions/one-rig.md): one crate starts real clusters, and what stays apart.
 - [layout](decisions/layout.md): the crates, their folders, and the parts of the file system.
 - [torture-checker](decisions/torture-checker.md): judging what clients saw while nodes died.
@@ -123,19 +143,25 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [bench-realism](decisions/bench-realism.md): ordinary users, warm caches, jobs that wait, freshness between machines, and waits counted in a row.
 - [detours](decisions/detours.md): passing over a slow keeper without a view, and keepers from different racks.
 - [passing-a-silent-holder](decisions/passing-a-silent-holder.md): a walk reads a silent node's directory from its journal.
-- [broadcasts](decisions/broadcasts.md): `statfs`, moves and freed files without asking every node, and why a file's `chown` still tells all.
+- [broadcasts](decisions/broadcasts.md): `statfs`, moves, sweeps and freed files without asking every node, and why a file's `chown` still tells all.
 - [quota-books](decisions/quota-books.md): a raise of an allowance and a `df` in a tree, without asking every node.
+- [receipts](decisions/receipts.md): how a successor looks up whether a change was made, and what it used to infer.
 - [successors-locks](decisions/successors-locks.md): trustees through an upgrade, and orphans that are spared after a fence.
 - [scale](decisions/scale.md): what grew with machines, nodes, files and age.
 - [idle-cost](decisions/idle-cost.md): what an idle node wakes for, and why its disk commands stay.
+- [A manual of twelve pages](decisions/a-manual-of-twelve-pages.md): sorting by reader, a new reader's trial, and the edges by count.
 
 ## Checks
 
 - [the-list-of-wrong-answers](checks/the-list-of-wrong-answers.md): how each known way to lose data, answer wrongly or gain a right has ended.
-- [unfinished-after-e0fb3075](checks/unfinished-after-e0fb3075.md): what is begun on that list, and which commits have it.
+- [where-the-time-goes](checks/where-the-time-goes.md): `farm` on 64 machines beside its limit, from 64 to 1,024 nodes.
+- [final runs after 88b82143](checks/final-runs-after-88b82143.md): an hour of `farm` that a busy host ended, and the checks on LIO and under systemd.
+- [a-torn-append-and-42-errors](checks/a-torn-append-and-42-errors.md): like runs for two finds whose records are lost.
 - [speeds](checks/speeds-up-to-4eb8f01.md): every benchmark up to `4eb8f01`, with MooseFS, CephFS and GlusterFS, and [a plot of two kills](checks/plots/kills-60a6696.svg).
 - [speeds with caches](checks/speeds-with-caches.md): trusted names and the node's cache beside `4eb8f01` and MooseFS, and a series that a busy host spoiled.
 - [speeds with shared directories](checks/speeds-with-shared-directories.md): nine loads beside `4eb8f01` and MooseFS, a trash's cost, and the waits when nodes die.
+- [speeds at 44f2f2c2](checks/speeds-at-44f2f2c2.md): beside `e0fb3075`, the first version and MooseFS, and deaths on a full volume.
+- [speeds at 09c5fb17](checks/speeds-at-09c5fb17.md): what ending the wrong answers has cost, beside `e0fb3075`, and real programs.
 - [speeds at da52e03c](checks/speeds-at-da52e03c.md): every load beside `4eb8f01`, the baseline and MooseFS, the tuned build, what each feature costs, and [a plot of kills](checks/plots/kills.svg).
 - [scale](checks/scale-up-to-4eb8f01.md): 16 machines, 512 nodes, ten million files and an aged volume, and [a plot of the faults](checks/plots/scale-faults.svg).
 - [torture](checks/torture-up-to-4eb8f01.md): every long run, and each change to the checker.
@@ -143,7 +169,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [campaigns](checks/campaigns-up-to-4eb8f01.md): millions of the simulator's seeds, and what they found.
 - [promises taken back](checks/promises-taken-back-at-548bb41.md): where the documents once contradicted the promises.
 - [The long runs on `6c2263db`](checks/final-runs-6c2263db.md)
-- The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf6054](checks/promise-check-adf6054.md), [d7d919c](checks/promise-check-d7d919c.md), [ae9e43d](checks/promise-check-ae9e43d.md), [e2fdc14](checks/promise-check-e2fdc14.md), [19096e4](checks/promise-check-19096e4.md), [a984afa](checks/promise-check-a984afa.md), [ae50688](checks/promise-check-ae50688.md), [b1045b87](checks/promise-check-b1045b87.md), [4544d186](checks/promise-check-4544d186.md), [da52e03c](checks/promise-check-da52e03c.md) and [6c2263db](checks/promise-check-6c2263db.md).
+- The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf6054](checks/promise-check-adf6054.md), [d7d919c](checks/promise-check-d7d919c.md), [ae9e43d](checks/promise-check-ae9e43d.md), [e2fdc14](checks/promise-check-e2fdc14.md), [19096e4](checks/promise-check-19096e4.md), [a984afa](checks/promise-check-a984afa.md), [ae50688](checks/promise-check-ae50688.md), [b1045b87](checks/promise-check-b1045b87.md), [4544d186](checks/promise-check-4544d186.md), [da52e03c](checks/promise-check-da52e03c.md), [6c2263db](checks/promise-check-6c2263db.md) and [88b82143](checks/promise-check-88b82143.md).
 - [the trash, flags and overlays](checks/trash-flags-and-overlays.md): a second reading of the changed tests, and three rights that the trash gave to strangers.
 - [the trash's new rules](checks/trash-rules.md): a second reading of the changed tests, and the hints in a cluster of two releases.
 - [mounts and names](checks/mounts-and-names-after-4eb8f01.md): a second reading of the changed tests, and real mounts beside those of `4eb8f01`.
@@ -153,13 +179,22 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [changed tests, with caches](checks/changed-tests-with-caches.md): a second reading of the changed tests, attempts on the responders, copies and absences, and why small writes look slower.
 - [whole-runs-with-caches](checks/whole-runs-with-caches.md): what failed in each run of all tests, and why.
 - [a new user](checks/a-new-user-at-da52e03c.md): the first steps, the example, the package, old volumes and the reproducers of earlier bugs on 0.2.0, and why many links of one file became slow.
+- [a new reader](checks/a-new-reader-at-88b82143.md): a farm on two LUNs, a backup, a slow LUN and a new array, with only the manual.
 - [The hour of faults, on `f300ff80` with one fix](checks/the-hour-after-f300ff80.md)
 - [The runs on `67a41130` and `e827503d`](checks/final-runs-e827503d.md)
 - [What the fixes since `c7713e51` cost](checks/cost-of-the-fixes.md), and [what testers found in them](checks/testers-after-c7713e51.md)
+- [What a tester found in the fixes since `e0fb3075`](checks/testers-after-e0fb3075.md), and in the changes since [`3a8d578a`](checks/testers-after-3a8d578a.md) and [`88b82143`](checks/testers-after-88b82143.md)
+- [Fresh seeds of the simulator after `88b82143`](checks/fresh-seeds-after-88b82143.md): a livelock, and a rename that lost its turn.
+- [What a tester found in several LUNs and in snapshots](checks/testers-of-luns-and-snapshots.md)
+- [Speeds and checks at `d114a975`](checks/speeds-at-d114a975.md)
 - [Loosened tests, made strict again](checks/tests-made-strict-again.md)
+- [A second reading of the last eleven rows](checks/second-reading-of-the-last-rows.md): which have ended, and what loosened the tests meanwhile
+- [A second reading](checks/second-reading-after-e0fb3075.md) of the proofs of what is outside, and of the tests and promises that changed after `e0fb3075`
+- [A second reading of the changes after `88b82143`](checks/second-reading-after-88b82143.md): each suspicion, and why it does not hold
 - [hostile-reading](checks/hostile-reading.md): after two clean campaigns, reading found 26 bugs; and why no campaign could.
 - [outside-judges](checks/outside-judges.md): what other people's tests found, and which alarms were not ours.
 - [baseline](checks/baseline.md): the commit that gains are measured against, and why it is not untuned.
+- [hunting-for-chance-in-the-guests](checks/hunting-for-chance-in-the-guests.md): what varies under a clock of instructions, and how to force it.
 
 ## Bugs
 
@@ -168,75 +203,80 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 ### Open, wholly or in part
 
-- [A wrong clock showed private files](bugs/a-wrong-clock-showed-private-files.md)
-- [A mapping passed its quota without bound](bugs/a-mapping-passed-its-quota.md)
-- [A wrong clock restores an older version](bugs/a-wrong-clock-restores-an-older-version.md)
+[The known issues](../docs/known-issues.md), [the rare bugs](../tests/known-bugs/rare.md) or the entry itself says what is left of each.
+
+- [The turn of renames jammed](bugs/the-turn-of-renames-jammed.md)
+- [A crash left synced blocks without checksums](bugs/a-crash-left-synced-blocks-without-sums.md)
+- [A lost write showed another user's bytes](bugs/a-lost-write-showed-anothers-bytes.md)
+- [A lost write of an inode gave a small file's old bytes](bugs/a-lost-write-of-an-inode-gave-old-bytes.md)
+- [A barred job's read said `EPERM` for `EIO`](bugs/a-barred-jobs-read-said-eperm.md)
+- [Files were freed while a mount that had them open waited for its successor](bugs/spared-files-were-freed.md)
+- [A mount that was changing hands showed a false end of file](bugs/a-false-end-between-two-nodes.md)
+- [A check went by a mode without its ACL](bugs/a-check-went-by-a-mode-without-its-acl.md)
+- [A full volume and one mapped file deadlocked every node](bugs/a-full-volume-and-a-mapped-file-deadlocked.md)
+- [A rename said `ESTALE`, because its source was taken for its target](bugs/a-renames-source-was-taken-for-its-target.md)
+- [A file that an overlay has copied up is stale without its origin's name](bugs/an-overlays-copy-is-stale-without-its-origins-name.md)
+- [Calls went by the dentry of a directory that another node had removed](bugs/calls-went-by-a-removed-directorys-dentry.md)
+- [A user could take a dead stand-in disk's port](bugs/disk-does-not-prove-itself.md)
+- [After a blackout with a full table of registrations, nothing could mount](bugs/full-table-of-registrations-locks-everybody-out.md)
+- [Ganesha left a read unanswered](bugs/ganesha-left-a-read-unanswered.md)
+- [Ganesha acted as root for its clients](bugs/ganesha-acted-as-root.md)
+- [`getcwd` below a moved directory shows the old path while a parent is busy](bugs/getcwd-below-a-moved-directory-shows-the-old-path.md)
+- [A pause of a whole machine killed jobs that only read](bugs/a-pause-killed-readers.md)
+- [A neighbour's write killed the jobs that shared its log](bugs/a-neighbours-write-killed-readers.md)
+- [`cat` never caught up with two appenders](bugs/cat-never-caught-up.md)
+- [A timeout, or a guess, passed for proof that a write had ended](bugs/a-timeout-passed-for-proof-that-a-write-had-ended.md)
+- [A survey overlooked newcomers, and stood back for the dead](bugs/a-survey-overlooked-newcomers-and-the-dead.md)
+- [One user's deleted files gave everybody `ENOSPC`](bugs/one-users-deleted-files-give-all-enospc.md)
+- [Before Linux 6.16, a queued page overwrote another node's write](bugs/queued-page-overwrote-a-write.md)
+- [Calls that are refused do harm](bugs/refused-calls-do-harm.md)
+- [A writer of LMDB slept for ever](bugs/a-futex-was-woken-on-one-node-only.md)
+- [A failover that held a node several times got it fenced](bugs/repeated-holds-are-taken-for-lag.md)
+- [An SMB client outlived its lock](bugs/an-smb-client-outlived-its-lock.md)
+- [Samba deleted a newer file](bugs/samba-deleted-a-newer-file.md)
+- [`mkfs --force` wiped a mounted volume, and `fsck` fenced its nodes](bugs/tools-take-a-mounted-volume.md)
+- [One unreadable coordinating sector stopped every mount, recovery or repair](bugs/unreadable-sector-stops-mounts-and-repair.md)
 - [Spared files pushed out the trash](bugs/spared-files-pushed-out-the-trash.md)
-- [The metrics showed the paths of quotas](bugs/the-metrics-showed-paths.md)
-- [Samba could not delete a link or a resource fork](bugs/samba-could-not-delete-a-link.md)
-- [NFS clients read zeros](bugs/nfs-clients-read-zeros.md)
 - [`fsync` confirmed a write that had died with its node](bugs/fsync-confirmed-a-write-that-died-with-its-node.md)
 - [A script went on after its step had lost something](bugs/a-script-outlived-its-steps-loss.md)
-- [A failed job passed for one that had ended with 0](bugs/a-failed-job-passed-for-one-that-had-succeeded.md)
 - [A refused change barred its job at a takeover](bugs/a-refusal-barred-its-job.md)
-- [An allocation said EIO at a takeover, though nobody else had touched its file](bugs/an-allocation-was-left-in-doubt.md)
 - [A thin disk stays full for a minute after a takeover](bugs/a-thin-disk-stays-full-after-a-takeover.md)
-- [A file's only writer is barred in an append that comes in pieces](bugs/a-lone-appender-is-barred.md)
 - [A bit that is flipped on the way slows a recovery](bugs/a-flipped-heartbeat-slows-a-recovery.md)
-- [A change of a job's own name says EIO at a takeover on a full volume](bugs/a-name-is-in-doubt-on-a-full-volume.md)
 - [A job that reads its own file by sendfile is barred](bugs/sendfile-barred-its-job.md)
 - [A file's handle is stale after another client has lost a lock in it](bugs/a-handle-is-stale-beside-a-lost-lock.md)
-- [A change that was under way at a takeover failed its job](bugs/a-change-under-way-failed-its-job.md)
 - [A takeover with many open files stopped every call for tens of seconds](bugs/a-takeover-of-many-files-was-slow.md)
-- [After a kill in a directory's rename, `..` led to its old parent](bugs/a-half-made-rename-left-the-old-parent.md)
-- [A killed mover left a directory its old parent for good](bugs/a-killed-mover-left-the-old-parent.md)
-- [Before Linux 6.9, a kill could leave a gap in a job's output](bugs/a-just-read-write-left-a-gap.md)
-- [The first write of many segments after a takeover was torn](bugs/a-write-was-torn-after-a-takeover.md)
 - [A dead node's thread cleared a page that its successor had filled](bugs/a-dead-nodes-thread-cleared-a-page.md)
-- [A page became dirty after its last close](bugs/a-page-became-dirty-after-its-last-close.md)
-- [A copy into a mapping was lost across an upgrade](bugs/a-copy-was-lost-across-an-upgrade.md)
 - [A full thin disk lost stores to space that was set aside](bugs/a-thin-disk-lost-stores-to-allocated-space.md)
-[docs/known-issues.md](../docs/known-issues.md) says what is left of each.
-
 - [Ganesha keeps a moved directory's old parent](bugs/ganesha-keeps-old-parents.md)
 - [An NFS lookup fails while a link is pointed elsewhere](bugs/ganesha-reads-a-link-in-steps.md)
 - [A rename in an overlay left its file stale for good](bugs/an-overlay-was-contradicted.md)
 - [A call waited half a second for an absence that had ended](bugs/a-made-name-was-waited-out-as-absent.md)
 - [On Linux 6.18, io_uring read the same bytes again and again](bugs/a-ring-read-on-from-its-start.md)
-- [`chown(-1, -1)` left a program's set-ID bits](bugs/a-chown-of-nothing-kept-the-set-id-bits.md)
 - [`process_vm_writev` into a shared mapping is lost](bugs/a-copy-into-a-mapping-was-lost.md)
 - [A disk that was put back to a snapshot under a live node was destroyed](bugs/a-disk-was-put-back-under-a-live-node.md)
 - [A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended](bugs/a-fill-waited-for-a-size-that-waited-for-it.md)
 - [A full thin disk that cannot flush stops recovery](bugs/a-full-disk-that-cannot-flush-stops-recovery.md)
 - [A hole whose edge could not be written stopped every change of its file](bugs/a-hole-with-a-bad-edge-stops-its-file.md)
 - [A hung controller held up calls that had nothing to do with it](bugs/a-hung-controller-held-up-bystanders.md)
-- [An `fcntl` lock stayed after its job, whose descriptor had been closed during the wait](bugs/a-lock-outlived-a-close-during-its-wait.md)
 - [An O_PATH descriptor does not keep a file that another node removes](bugs/a-path-descriptor-loses-a-file-removed-elsewhere.md)
 - [The searches for holders of removed files starved a farm on one machine](bugs/searches-for-holders-starved-the-farm.md)
-- [`torture` stopped its own clients, and blamed the file system](bugs/torture-stopped-its-own-clients.md)
-- [A confirmed write used up the report of an earlier loss](bugs/a-confirmed-write-used-up-the-report-of-a-loss.md)
 - [A bad sector in the place of the table's copy kept spares from being taken](bugs/an-unused-sector-kept-spares-from-being-taken.md)
 - [The table of bad sectors and its copies share a block](bugs/the-table-and-its-copies-share-a-block.md)
-- [A user who listened at another address stopped root's mount](bugs/a-listener-at-another-address-stopped-a-mount.md)
 - [A read from another volume into a shared mapping is lost](bugs/a-read-from-another-volume-was-lost.md)
 - [A `rename` of one hard link onto another is refused to a caller who may not remove them](bugs/a-rename-between-two-links-can-be-refused.md)
 - [A dead mount calls file handles stale](bugs/a-dead-mount-calls-handles-stale.md)
 - [A program that another node has renamed keeps its old path in `/proc`](bugs/a-renamed-program-keeps-its-old-path.md)
 - [A repair on a full thin disk left a volume that nobody could mount](bugs/a-repair-on-a-full-thin-disk-locked-the-volume.md)
 - [A ring was taken for idle, or not seen, and its read or append was lost](bugs/a-ring-was-not-seen.md)
-- [The close of a direct descriptor of io_uring confirmed nothing](bugs/a-rings-close-confirmed-nothing.md)
-- [A seek on a node that was leaving found an end at 2^62](bugs/a-seek-found-the-hidden-end.md)
 - [A job that got no processor held up a file for every node](bugs/a-starved-job-holds-up-a-file.md)
 - [The read gate breaks a write lease, and fails the read](bugs/the-gate-breaks-a-write-lease.md)
 - [A store past the end of a file enters it when its node extends it](bugs/a-store-past-the-end-entered-the-file.md)
 - [A thread that runs over a second late undoes what its kernel has been told since](bugs/a-thread-that-runs-late-undoes-news.md)
-- [An ordinary user's mount went by an old mode](bugs/a-users-mount-goes-by-an-old-mode.md)
 - [A walk waited for the silent owner of a directory on its way](bugs/a-walk-waits-for-a-silent-owner.md)
 - [A plain write by a busy io_uring was refused](bugs/a-write-by-a-busy-ring-is-refused.md)
 - [A write waits for the fence of a silent reader](bugs/a-write-waits-for-a-silent-reader.md)
 - [A writer woke after seconds, and raised the kernel's size unseen](bugs/a-writer-woke-and-raised-the-size-unseen.md)
 - [One unwritable sector locked the volume for good](bugs/an-unwritable-sector-locked-the-volume.md)
-- [`RWF_APPEND` overwrote another node's appends, or left a hole](bugs/append-by-flag-overwrote-appends.md)
 - [An append went by the size from before another node's truncate](bugs/append-went-by-an-old-size.md)
 - [Truncates through two names stopped a mapped file for ten seconds, and brought old bytes back](bugs/fill-waits-for-a-truncate-that-waits-for-it.md)
 - [getcwd on a paused node shows a moved directory's old path](bugs/getcwd-on-a-paused-node-shows-the-old-path.md)
@@ -248,7 +288,6 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A lock on a directory excludes only its own node](bugs/locks-on-directories-stay-on-one-node.md)
 - [Waiters for a lock were overtaken](bugs/waiters-for-a-lock-were-overtaken.md)
 - [A file's new owner was refused a change through an old descriptor](bugs/new-owner-cannot-set-an-acl.md)
-- [The node's own `syncfs` made `umount` say `EBUSY`](bugs/own-syncfs-made-umount-fail.md)
 - [Pages stayed behind a busy one while their node was silent](bugs/pages-stay-behind-a-busy-one.md)
 - [A `read` straight into a shared mapping was lost](bugs/read-into-a-mapping-was-lost.md)
 - [Reads gave zeros that nobody wrote, and `SEEK_END` sizes that never were](bugs/reads-gave-zeros-past-the-end.md)
@@ -268,15 +307,43 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 ### Fixed
 
+- [A wrong clock showed private files](bugs/a-wrong-clock-showed-private-files.md)
+- [A mapping passed its quota without bound](bugs/a-mapping-passed-its-quota.md)
+- [A wrong clock restores an older version](bugs/a-wrong-clock-restores-an-older-version.md)
+- [The metrics showed the paths of quotas](bugs/the-metrics-showed-paths.md)
+- [Samba could not delete a link or a resource fork](bugs/samba-could-not-delete-a-link.md)
+- [NFS clients read zeros](bugs/nfs-clients-read-zeros.md)
+- [A failed job passed for one that had ended with 0](bugs/a-failed-job-passed-for-one-that-had-succeeded.md)
+- [An allocation said EIO at a takeover, though nobody else had touched its file](bugs/an-allocation-was-left-in-doubt.md)
+- [A change of a job's own name says EIO at a takeover on a full volume](bugs/a-name-is-in-doubt-on-a-full-volume.md)
+- [A change that was under way at a takeover failed its job](bugs/a-change-under-way-failed-its-job.md)
+- [After a kill in a directory's rename, `..` led to its old parent](bugs/a-half-made-rename-left-the-old-parent.md)
+- [A killed mover left a directory its old parent for good](bugs/a-killed-mover-left-the-old-parent.md)
+- [Before Linux 6.9, a kill could leave a gap in a job's output](bugs/a-just-read-write-left-a-gap.md)
+- [The first write of many segments after a takeover was torn](bugs/a-write-was-torn-after-a-takeover.md)
+- [A page became dirty after its last close](bugs/a-page-became-dirty-after-its-last-close.md)
+- [A copy into a mapping was lost across an upgrade](bugs/a-copy-was-lost-across-an-upgrade.md)
+- [On Linux 6.12, a write outlasted the kill of its node](bugs/a-killed-nodes-write-hung-on-linux-6-12.md)
+- [`chown(-1, -1)` left a program's set-ID bits](bugs/a-chown-of-nothing-kept-the-set-id-bits.md)
+- [An `fcntl` lock stayed after its job, whose descriptor had been closed during the wait](bugs/a-lock-outlived-a-close-during-its-wait.md)
+- [`torture` stopped its own clients, and blamed the file system](bugs/torture-stopped-its-own-clients.md)
+- [A confirmed write used up the report of an earlier loss](bugs/a-confirmed-write-used-up-the-report-of-a-loss.md)
+- [A user who listened at another address stopped root's mount](bugs/a-listener-at-another-address-stopped-a-mount.md)
+- [The close of a direct descriptor of io_uring confirmed nothing](bugs/a-rings-close-confirmed-nothing.md)
+- [A seek on a node that was leaving found an end at 2^62](bugs/a-seek-found-the-hidden-end.md)
+- [An ordinary user's mount went by an old mode](bugs/a-users-mount-goes-by-an-old-mode.md)
+- [`RWF_APPEND` overwrote another node's appends, or left a hole](bugs/append-by-flag-overwrote-appends.md)
+- [The node's own `syncfs` made `umount` say `EBUSY`](bugs/own-syncfs-made-umount-fail.md)
+- [A raise of a size that was dropped half way kept the file's lock for good](bugs/a-raise-that-was-dropped-kept-its-lock.md)
+- [A file's only writer was barred in an append that comes in pieces](bugs/a-lone-appender-is-barred.md)
 - [An old loss failed calls that did not depend on it](bugs/an-old-loss-failed-later-calls.md)
-- [A crash left synced blocks without checksums](bugs/a-crash-left-synced-blocks-without-sums.md)
-- [A lost write showed another user's bytes](bugs/a-lost-write-showed-anothers-bytes.md)
 - [A repair gave a user another's bytes](bugs/a-repair-gave-a-user-anothers-bytes.md)
 - [The table of bad sectors had no copy](bugs/the-table-of-bad-sectors-had-no-copy.md)
 - [Pages that end in their own CRC32C look alike](bugs/pages-with-their-own-sums-look-alike.md)
 - [A fenced node answered an unlock](bugs/a-fenced-node-answered-an-unlock.md)
 - [A job went on without the lock or the stores that it had inherited](bugs/a-job-outlived-an-inherited-lock.md)
 - [A barred script's `su` went on without the lock](bugs/a-barred-scripts-su-went-on.md)
+- [Five false failures and answers at a takeover](bugs/false-failures-at-a-takeover.md)
 - [A job was barred for a lock that it had let go](bugs/a-released-lock-barred-its-job.md)
 - [A node that had just stopped read around its own write](bugs/a-stopped-node-read-around-its-own-write.md)
 - [A punch stored a garbled read, and gave it a checksum](bugs/a-punch-stored-a-garbled-read.md)
@@ -284,24 +351,21 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A thin disk stayed full for a minute after a fence](bugs/a-thin-disk-stayed-full-after-a-fence.md)
 - [A full thin disk raised no alert, and other faults of the operator's tools](bugs/small-faults-of-the-tools.md)
 - [A report of `fsck` left out files to restore, and named deleted ones](bugs/a-report-named-the-wrong-files.md)
-- [A lost write of an inode gave a small file's old bytes](bugs/a-lost-write-of-an-inode-gave-old-bytes.md)
 - [A commit that the array had lost passed for one that was never sent](bugs/a-lost-commit-passed-for-one-never-sent.md)
 - [One damaged block, or a killed `check-disk`, locked the operator out](bugs/tools-locked-the-operator-out.md)
 - [A scrub hung on bad sectors, and named only three](bugs/a-scrub-hung-on-bad-sectors.md)
 - [A scrub said "no damage was found" of what it had never looked at](bugs/a-scrub-called-damage-sound.md)
 - [A 32-bit program's call was taken for another, and its read or append was lost](bugs/a-32-bit-call-was-taken-for-another.md)
-- [A barred job's read said `EPERM` for `EIO`](bugs/a-barred-jobs-read-said-eperm.md)
 - [A hand-over stood for ten seconds, and was refused](bugs/a-hand-over-stood-for-ten-seconds.md)
 - [A successor that was fenced while it took over did not end](bugs/a-fenced-successor-did-not-end.md)
 - [Before Linux 6.9 a takeover failed reads, and kept killed jobs waiting](bugs/old-kernels-lost-requests-in-a-takeover.md)
 - [A successor served a disk that had been put back to a snapshot](bugs/a-successor-served-a-disk-that-was-put-back.md)
+- [The watchdog left a new inode blank, and a walk said EACCES](bugs/the-watchdog-left-a-new-inode-blank.md)
 - [A successor or a waiting call missed what only memory had](bugs/what-a-successor-did-not-know.md)
 - [An early fence failed jobs that a plain mount would have kept](bugs/an-early-fence-cost-jobs.md)
 - [A successor gave up over what would have passed](bugs/a-successor-gave-up-too-soon.md)
 - [A reload of all nodes lost the locks of the last](bugs/a-reload-of-all-lost-locks.md)
-- [Files were freed while a mount that had them open waited for its successor](bugs/spared-files-were-freed.md)
 - [A node's new process forgot for whom it was sparing deleted files](bugs/a-new-process-forgot-whom-it-spared-for.md)
-- [A mount that was changing hands showed a false end of file](bugs/a-false-end-between-two-nodes.md)
 - [Every successor panicked over a descriptor that it was to discard](bugs/every-successor-panicked.md)
 - [A leaving node never finished unregistering](bugs/a-leaving-node-did-not-unregister.md)
 - [For a minute after a fence, deleting made no room under a quota](bugs/a-quota-stayed-full-after-a-fence.md)
@@ -350,7 +414,6 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Idle mappings hid a lost copy](bugs/idle-mappings-crowded-out-the-witnesses.md)
 - [Large and asynchronous copies lost their witnesses](bugs/large-and-asynchronous-copies-lost-their-witnesses.md)
 - [A check found no room to replay](bugs/a-check-found-no-room-to-replay.md)
-- [A check went by a mode without its ACL](bugs/a-check-went-by-a-mode-without-its-acl.md)
 - [A `chown` gave up telling another node while the disk stalled](bugs/a-chown-gave-up-in-a-long-stall.md)
 - [A ring that another thread closed hid an append](bugs/a-closed-ring-hid-an-append.md)
 - [A COMMIT confirmed lost writes](bugs/a-commit-confirmed-lost-writes.md)
@@ -371,13 +434,13 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A file handle from another mount opened another file](bugs/a-file-handle-opened-another-file.md)
 - [A node aborted when it could not write its log](bugs/a-full-log-aborted-every-node.md)
 - [A thin disk that filled stopped every node](bugs/a-full-thin-disk-stopped-every-node.md)
-- [A full volume and one mapped file deadlocked every node](bugs/a-full-volume-and-a-mapped-file-deadlocked.md)
 - [A garbled read made a repair say that the volume was mounted](bugs/a-garbled-heartbeat-was-taken-for-a-live-node.md)
 - [Hiding a paused node's old ends killed appenders on a healthy one](bugs/a-hidden-end-killed-appenders.md)
 - [A job could keep the priority that it was lent](bugs/a-job-kept-a-lent-priority.md)
 - [A job stood still in a moved directory, or got ESTALE for its own files](bugs/a-job-stood-still-in-a-moved-directory.md)
 - [A killed program's change reached its own kernel late](bugs/a-killed-change-reaches-its-own-kernel-late.md)
 - [Other nodes never heard of an extension whose call was killed](bugs/a-killed-extension-was-never-announced.md)
+- [A reload beside older nodes stalled a shared log for 15 s](bugs/a-reload-stalled-a-shared-log.md)
 - [A killed job waited behind its node's own walk](bugs/a-killed-job-waited-behind-its-nodes-walk.md)
 - [After a killed rename of a directory, calls on its new name said ESTALE](bugs/a-killed-rename-made-lookups-say-estale.md)
 - [A late lookup moved a directory back to its old name](bugs/a-late-lookup-moved-a-directory-back.md)
@@ -416,7 +479,6 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [An open directory that had been removed said `ESTALE`](bugs/a-removed-open-directory-said-estale.md)
 - [Renaming a directory to its own name said `ESTALE`](bugs/a-rename-to-its-own-name-said-estale.md)
 - [A rename was sent back for a file that an earlier call had looked at](bugs/a-rename-was-sent-back-for-an-earlier-calls-file.md)
-- [A rename said `ESTALE`, because its source was taken for its target](bugs/a-renames-source-was-taken-for-its-target.md)
 - [A restore from the trash waited for the deaths to end](bugs/a-restore-waited-for-the-deaths-to-end.md)
 - [A repair fenced nodes that had just mounted](bugs/a-repair-fenced-nodes-that-had-just-mounted.md)
 - [A repair named only a hundred files](bugs/a-repair-named-a-hundred-files.md)
@@ -459,6 +521,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [An append's buffer kept a node from leaving](bugs/an-appends-buffer-kept-a-node-from-leaving.md)
 - [The benchmark's audit read a file that another machine was still writing](bugs/an-audit-read-a-file-that-was-being-written.md)
 - [A program that had ended gave `ETXTBSY` to a writer who used another of its names](bugs/an-ended-program-said-etxtbsy.md)
+- [An abandoned read-ahead kept an ended program "running", and a killed writer "writing"](bugs/an-abandoned-read-ahead-said-etxtbsy.md)
 - [A read that had long ended was made again, over synced stores](bugs/an-ended-read-was-made-again.md)
 - [An exchange of two directories returned before both had their paths on another node](bugs/an-exchange-returned-before-a-path-was-back.md)
 - [An interrupted growth hid the only copy of the superblock](bugs/an-interrupted-growth-hid-the-only-copy.md)
@@ -476,7 +539,6 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Asynchronous direct writes made a node hold gigabytes](bugs/async-writes-fill-a-nodes-memory.md)
 - [A caller from outside the node's container is refused what its groups allow](bugs/caller-from-outside-has-no-groups.md)
 - [Calls waited for a silent node that had owned the directory long ago](bugs/calls-wait-for-a-former-owner.md)
-- [Calls went by the dentry of a directory that another node had removed](bugs/calls-went-by-a-removed-directorys-dentry.md)
 - [A change waited for a dead owner that could not be recovered](bugs/change-waits-for-an-unrecoverable-owner.md)
 - [Overwrites or a large `rm` hung a node for good on a full thin disk](bugs/commits-spent-the-reserve-of-a-full-thin-disk.md)
 - [A crash could leave a hole half punched](bugs/crash-leaves-a-punch-half-done.md)
@@ -484,18 +546,13 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [open(O_CREAT) said ENOENT in a directory that exists](bugs/create-said-enoent.md)
 - [Ctrl-C of `allmend up` left a node that was mounted by hand without its disk](bugs/ctrl-c-left-a-node-without-its-disk.md)
 - [A cut between two other nodes held up `unlink` in a node's own directory](bugs/cut-between-others-holds-up-own-files.md)
-- [A user could take a dead stand-in disk's port](bugs/disk-does-not-prove-itself.md)
 - [A failed asynchronous write cut off another node's appends](bugs/failed-aio-truncated-appends.md)
 - [A call that had failed with its mount took effect afterwards](bugs/failed-call-of-a-dead-node-can-land-late.md)
 - [A fenced node overwrote synced data when the array gave it its key back](bugs/fenced-node-writes-with-its-old-key.md)
 - [A `flock` outlived its last close](bugs/flock-outlived-its-close.md)
 - [`fsck` took a snapshot for mounted](bugs/fsck-took-a-snapshot-for-mounted.md)
-- [After a blackout with a full table of registrations, nothing could mount](bugs/full-table-of-registrations-locks-everybody-out.md)
 - [Ganesha kept files open](bugs/ganesha-kept-files-open.md)
-- [Ganesha left a read unanswered](bugs/ganesha-left-a-read-unanswered.md)
-- [Ganesha acted as root for its clients](bugs/ganesha-acted-as-root.md)
 - [A garbled read made a sound volume count as damaged](bugs/garbled-read-counts-as-damage.md)
-- [`getcwd` below a moved directory shows the old path while a parent is busy](bugs/getcwd-below-a-moved-directory-shows-the-old-path.md)
 - [A rename gave up on a node that was still following it](bugs/a-rename-gave-up-on-a-node-that-was-following.md)
 - [`allmend grow` fenced nodes that had been given longer](bugs/grow-fenced-paused-nodes.md)
 - [An interrupted repair did not say what it had removed](bugs/interrupted-repair-hides-loss.md)
@@ -505,6 +562,9 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A killed caller waited for a silent owner](bugs/killed-caller-waits-for-a-silent-owner.md)
 - [A killed `chmod` of a directory stopped its node](bugs/killed-chmod-stopped-its-node.md)
 - [A killed job's `flock` stayed for as long as its call ran on](bugs/killed-jobs-flock-stayed.md)
+- [A job that had only read could not end without the disk](bugs/a-reader-could-not-end.md)
+- [A cut kept a killed job through an outage](bugs/a-cut-kept-a-killed-job-through-an-outage.md)
+- [An upgrade came before its supervisor listened](bugs/an-upgrade-came-before-its-supervisor-listened.md)
 - [A killed writer hung behind a read-ahead while the disk was away](bugs/killed-writer-hangs-behind-a-read-ahead.md)
 - [A node that lost its last registration stopped, and said that it had been fenced](bugs/last-registration-is-taken-for-a-fence.md)
 - [Files that are opened just as they lose their names stop all deleting on a node](bugs/late-opens-stop-deleting.md)
@@ -514,12 +574,13 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [On LIO, a fenced node's write landed after the fence](bugs/lio-preempts-without-waiting.md)
 - [An I/O error of LIO was retried for ever](bugs/an-io-error-of-lio-was-retried-for-ever.md)
 - [A failed flush was repeated without its write](bugs/a-failed-flush-was-repeated-without-its-write.md)
-- [A timeout, or a guess, passed for proof that a write had ended](bugs/a-timeout-passed-for-proof-that-a-write-had-ended.md)
+- [LIO confirmed a write that its storage had failed](bugs/lio-confirmed-a-failed-write.md)
+- [The operator's files were misread](bugs/the-operators-files-were-misread.md)
 - [Failovers cost the reservation](bugs/failovers-cost-the-reservation.md)
 - [A successor joined after 10 s, though no member had answered](bugs/a-successor-joined-after-a-timeout.md)
-- [A survey overlooked newcomers, and stood back for the dead](bugs/a-survey-overlooked-newcomers-and-the-dead.md)
 - [A cut of milliseconds got a joining node evicted](bugs/a-lost-first-packet-evicted-a-newcomer.md)
 - [A node that was a little slow was suspected and cleared for ever](bugs/a-slightly-slow-node-was-suspected-for-ever.md)
+- [An overload collapsed into repeated reads](bugs/overload-collapsed-into-repeated-reads.md)
 - [An overloaded disk got healthy nodes fenced](bugs/an-overloaded-disk-got-nodes-fenced.md)
 - [A thousand nodes took a minute to leave, and suspected each other](bugs/a-farm-that-left-suspected-itself.md)
 - [A change of a shared directory starved while nodes kept dying](bugs/a-writer-starved-among-dying-readers.md)
@@ -545,21 +606,17 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [In a failover, one node's reset led to a storm of them](bugs/one-reset-led-to-a-storm-of-them.md)
 - [One slow write stopped the refilling of a node's pool](bugs/one-slow-write-stops-the-refilling-of-a-pool.md)
 - [One `truncate` cut a file, and then the file that replaced it](bugs/one-truncate-cut-two-files.md)
-- [One user's deleted files gave everybody `ENOSPC`](bugs/one-users-deleted-files-give-all-enospc.md)
 - [A save in a node's own directory waited for seconds](bugs/own-saves-wait-for-seconds.md)
 - [A slow node showed old bytes through a mapping, after another node's write had returned](bugs/page-is-filled-without-a-lease.md)
 - [A preemption could return while its victim still had a key](bugs/preemption-returns-before-the-key-is-gone.md)
 - [`fs.protected_symlinks`, `_regular` and `_fifos` do nothing](bugs/protected-symlinks-do-nothing.md)
 - [Punches in two mapped files stopped both for 10 s](bugs/punches-in-two-mapped-files-stopped-both.md)
-- [Before Linux 6.16, a queued page overwrote another node's write](bugs/queued-page-overwrote-a-write.md)
 - [A second of read errors on the table of bad sectors stopped every node](bugs/read-error-on-bad-sector-table-stops-all.md)
-- [Calls that are refused do harm](bugs/refused-calls-do-harm.md)
 - [A node missed a directory's move for good](bugs/a-newcomer-missed-a-long-rename.md)
 - [An answer that made no sense was taken for a "no"](bugs/nonsense-was-taken-for-a-no.md)
 - [Timeouts were discarded, and errors swallowed](bugs/timeouts-were-discarded.md)
 - [A free lock, and a `fallocate` on a leaving node, said `EINTR`](bugs/two-calls-said-eintr-without-cause.md)
 - [A second link of an `O_TMPFILE` said `ENOENT`](bugs/a-second-link-of-an-unnamed-file-failed.md)
-- [A writer of LMDB slept for ever](bugs/a-futex-was-woken-on-one-node-only.md)
 - [A file that had become a standard output was not confirmed](bugs/a-new-output-was-not-confirmed.md)
 - [A worker went on after losing stores that it had made through an overlay](bugs/an-overlays-worker-was-not-barred.md)
 - [A rename that failed detached the mounts in its target](bugs/a-failed-rename-detached-mounts.md)
@@ -576,15 +633,12 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [An unlinked FIFO, an O_PATH descriptor and a removed directory said ESTALE](bugs/removed-files-that-were-in-use-said-estale.md)
 - [A repair removed sound files that it could not read for a moment](bugs/repair-discards-unreadable-files.md)
 - [A repair freed the sound files of a group whose header and bitmap were zeroed](bugs/repair-frees-files-of-zeroed-group.md)
-- [A failover that held a node several times got it fenced](bugs/repeated-holds-are-taken-for-lag.md)
 - [One held write of a dead node froze the healthy nodes one after another](bugs/reset-stops-the-heartbeats.md)
 - [A user reads what is not his, in ways that the node is not asked about](bugs/rights-go-unchecked.md)
 - [`rm` said `ENOSPC` while a node that had only read the files was paused](bugs/rm-said-enospc-beside-a-paused-reader.md)
 - [rmdir said ENOSPC on an empty volume](bugs/rmdir-said-enospc.md)
 - [Root of a user namespace had the wrong rights](bugs/root-of-a-container-had-the-wrong-rights.md)
 - [An SMB close confirmed a lost write](bugs/an-smb-close-confirmed-a-lost-write.md)
-- [An SMB client outlived its lock](bugs/an-smb-client-outlived-its-lock.md)
-- [Samba deleted a newer file](bugs/samba-deleted-a-newer-file.md)
 - [A cut that widened during a survey cost the larger side](bugs/second-cut-costs-the-larger-side-a-node.md)
 - [A second repair threw away a journal that it merely could not read](bugs/second-repair-discards-an-unreadable-journal.md)
 - [A second SIGTERM left the bare directory](bugs/second-sigterm-left-the-bare-directory.md)
@@ -610,13 +664,11 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [The simulator's search for an order gives up on a history that seems right](bugs/the-search-gives-up-on-a-right-history.md)
 - [The simulator blamed a fenced node for `EIO`](bugs/the-simulator-blamed-a-fenced-node-for-eio.md)
 - [The simulator logged in while both controllers were away](bugs/the-simulator-logged-in-during-a-failover.md)
-- [`mkfs --force` wiped a mounted volume, and `fsck` fenced its nodes](bugs/tools-take-a-mounted-volume.md)
 - [A short torture failed by chance, with nothing broken](bugs/torture-ended-before-its-checks-had-run.md)
 - [Torture took the walk of a deep path as one step](bugs/torture-took-a-walk-as-one-step.md)
 - [A URL with portals of two LUNs reached either, at random](bugs/two-luns-in-one-url.md)
 - [`umount` returned before the last changes were durable](bugs/umount-returned-before-durability.md)
 - [A journal that could not be replayed held calls for ever](bugs/unreadable-journal-holds-calls-for-ever.md)
-- [One unreadable coordinating sector stopped every mount, recovery or repair](bugs/unreadable-sector-stops-mounts-and-repair.md)
 - [No node could mount while the disk could not read sector 0](bugs/unreadable-superblock-stops-mounts.md)
 - [`up` formats a volume whose first 4 MiB are zeroed, if it enlarges the disk](bugs/up-formats-a-volume-whose-start-is-wiped.md)
 - [`up` formatted a damaged volume](bugs/up-formatted-a-damaged-volume.md)

@@ -1,4 +1,4 @@
-# Prometheus rules, for a scrape job named "allmend". operations.md says what to do about each.
+# Prometheus rules, for a scrape job named "allmend". troubleshooting.md says what to do about each.
 groups:
   - name: allmend
     rules:
@@ -41,6 +41,16 @@ groups:
         expr: increase(allmend_scrub_findings_total[1d]) > 0
         labels: {severity: critical}
         annotations: {summary: "A scrub on {{ $labels.instance }} has found damage."}
+      - alert: AllmendDiskSlow
+        expr: rate(allmend_disk_small_write_seconds_total[5m]) > 0.01 * rate(allmend_disk_small_writes_total[5m])
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Small writes of {{ $labels.instance }} take the disk over 10 ms."}
+      - alert: AllmendVolumeFilling
+        expr: min(allmend_volume_free_bytes / allmend_volume_size_bytes) < 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "A volume is over 90% full."}
       - alert: AllmendDiskReconnecting
         expr: increase(allmend_disk_reconnects_total[10m]) > 2
         labels: {severity: warning}

@@ -5,7 +5,6 @@ Release:    1
 Summary:    Cluster file system for peers that share one iSCSI disk
 # The program has the C library linked in.
 License:    Apache-2.0 AND LGPL-2.1-or-later
-Recommends: fuse3
 
 %global debug_package %{nil}
 %global _build_id_links none

@@ -47,20 +47,64 @@ install_packages() (
     apt_get install -y --no-install-recommends -o Dpkg::Options::=--force-confold "$@" >/dev/null
 )
 
-# Debian 12's own Ganesha ignores POSIX ACLs. This takes the one in its backports, and adds no source to the machine.
+# from_suites "SUITE..." COMMAND...: runs the command with apt seeing only these suites of Debian. It adds no source to the machine.
+from_suites() {
+    local lists apt_options suite archive
+    lists=$(mktemp -d)
+    chmod 755 "$lists"
+    mkdir -p "$lists/lists/partial"
+    for suite in $1; do
+        archive=debian
+        [[ $suite != *-security ]] || archive=debian-security
+        echo "deb [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg] http://deb.debian.org/$archive $suite main"
+    done >"$lists/sources.list"
+    apt_options=(-o "Dir::Etc::SourceList=$lists/sources.list" -o Dir::Etc::SourceParts=- -o "Dir::State::Lists=$lists/lists"
+        -o Dir::Cache::pkgcache= -o Dir::Cache::srcpkgcache=)
+    "${@:2}"
+    as_root rm -rf "$lists"
+}
+
+# unpack_packages DIR NAME...: puts the packages' files into DIR, which appears only once it is complete.
+unpack_packages() {
+    local debs package
+    debs=$(mktemp -d)
+    chmod 777 "$debs"
+    (cd "$debs" && apt-get -qq ${apt_options[@]+"${apt_options[@]}"} download "${@:2}")
+    rm -rf "$1.unfinished"
+    mkdir -p "$1.unfinished"
+    for package in "$debs"/*.deb; do dpkg-deb --extract "$package" "$1.unfinished"; done
+    mv "$1.unfinished" "$1"
+    rm -rf "$debs"
+}
+
+# Debian 12's own Ganesha ignores POSIX ACLs. This takes the one in its backports.
 need_ganesha() {
     grep -qs acl_get_fd /usr/lib/*/ganesha/libfsalvfs.so && return
     grep -qsx VERSION_CODENAME=bookworm /etc/os-release || return 0
-    local work apt_options
-    work=$(mktemp -d)
-    chmod 755 "$work"
-    mkdir -p "$work/lists/partial"
-    printf 'deb [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg] http://deb.debian.org/debian %s main\n' \
-        bookworm bookworm-backports >"$work/sources.list"
-    apt_options=(-o "Dir::Etc::SourceList=$work/sources.list" -o Dir::Etc::SourceParts=- -o "Dir::State::Lists=$work/lists"
-        -o Dir::Cache::pkgcache= -o Dir::Cache::srcpkgcache=)
-    install_packages nfs-ganesha{,-vfs}/bookworm-backports
-    as_root rm -rf "$work"
+    from_suites "bookworm bookworm-backports" install_packages nfs-ganesha{,-vfs}/bookworm-backports
+}
+
+# need_kernel 6.1|6.12|newest: unpacks that kernel of Debian's, and busybox, into $target/tools/kernels/NAME.
+need_kernel() {
+    local suites="bookworm bookworm-security" package=linux-image-amd64 dir=$target/tools/kernels/$1
+    case $1 in
+    6.1) ;;
+    6.12) package=linux-image-6.12-amd64 ;;
+    newest) suites+=" trixie-backports" package+=/trixie-backports ;;
+    *) echo "The kernel is 6.1, 6.12 or newest, not '$1'." >&2 && exit 2 ;;
+    esac
+    need_packages qemu-system-x86 kmod debian-archive-keyring xz-utils
+    [[ -d $dir ]] || from_suites "$suites" unpack_kernel "$dir" "$package"
+}
+
+unpack_kernel() {
+    local image parts
+    echo "Unpacking $2"
+    apt_get update
+    image=$(apt-cache "${apt_options[@]}" depends "$2" | awk '/Depends: linux-image-[0-9]/ { print $2 }')
+    # From Linux 6.19 on, the image's package only depends on those that have the files.
+    mapfile -t parts < <(apt-cache "${apt_options[@]}" depends "$image" | awk '/Depends: linux-[a-z]+-[0-9]/ { print $2 }')
+    unpack_packages "$1" "$image" "${parts[@]}" busybox-static
 }
 
 # need_rust [COMPONENT...]: a toolchain as new as Cargo.toml asks for. It never changes the user's default.
@@ -92,8 +136,7 @@ need_promtool() {
     apt_get update
     apt-cache show promtool 2>/dev/null | grep -q '^Filename' && package=promtool
     work=$(mktemp -d)
-    chmod 777 "$work"
-    (cd "$work" && apt-get -qq download "$package" && dpkg-deb --extract ./*.deb files)
+    unpack_packages "$work/files" "$package"
     install -D "$work/files/usr/bin/promtool" "$target/tools/bin/promtool"
     rm -rf "$work"
 }
@@ -151,4 +194,11 @@ need_fuse() {
         echo "There is no /dev/fuse. In a container, add: --device /dev/fuse --cap-add SYS_ADMIN" >&2
         exit 1
     }
+}
+
+# Builds the tests, and prints the path of the program that has those of the whole system.
+system_tests() {
+    need_rust >&2
+    cargo test --locked --workspace --tests --no-run --message-format json-render-diagnostics |
+        sed -n 's/.*"executable":"\([^"]*\/deps\/system-[^"]*\)".*/\1/p'
 }

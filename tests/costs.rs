@@ -71,11 +71,10 @@ fn a_cached_stat_open_or_sendfile_costs_no_message_and_no_disk_command() {
         read();
     });
     assert_eq!(cost, Cost::default());
-    // A `read` bypasses the kernel's pages, and goes to the disk.
     let cost = Cost::of(&node, |_| {
         assert!(fs::read(node.path("assets/trees/oak")).unwrap() == contents(1, 200_000))
     });
-    assert_eq!(cost.lock_messages, 0);
+    assert_eq!(cost, Cost::default());
 
     let asked = || node.counter("/fuse/calls/lookup") + node.counter("/fuse/calls/getattr");
     let stat = |pairs| {
@@ -90,7 +89,8 @@ fn a_cached_stat_open_or_sendfile_costs_no_message_and_no_disk_command() {
         stat(50);
         (node.counter("/fuse/calls/lookup"), asked()) == (lookups + misses, all + misses)
     });
-    let oak = fs::File::open(node.path("assets/trees/oak")).unwrap();
+    // Beside a cached descriptor they have no timeout, so that the node hears of each read.
+    let oak = crate::common::open_direct(&node.path("assets/trees/oak")).unwrap();
     wait_until("a hundred fstats that never reach the node", || {
         oak.metadata().unwrap();
         let before = asked();
@@ -155,7 +155,7 @@ fn a_node_s_memory_stays_near_its_cache_size_while_ten_times_that_is_read() {
 
 /// Its figures depend on the machine and the build.
 #[test]
-#[ignore = "a measurement: cargo test --release --test system costs:: -- --ignored --nocapture"]
+#[ignore = "a measurement: cargo test --release --features faults --test system costs:: -- --ignored --nocapture"]
 fn sixty_four_nodes_are_up_in_ten_seconds_and_then_take_next_to_nothing() {
     const NODES: usize = 64;
     const IDLE: Duration = Duration::from_secs(10);

@@ -118,7 +118,8 @@ pub fn sources(path: PathBuf) -> Vec<PathBuf> {
 #[test]
 fn no_import_cycle_joins_the_folders_of_a_crate() {
     let mut report = String::new();
-    for src in children(Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap()).map(|dir| dir.join("src")) {
+    let crates = children(Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap());
+    for src in crates.filter(|path| path.is_dir()).map(|dir| dir.join("src")) {
         let read =
             |file: PathBuf| (file.strip_prefix(&src).unwrap().into(), fs::read_to_string(&file).unwrap());
         if let Some(steps) = cycle(&sources(src.clone()).into_iter().map(read).collect()) {

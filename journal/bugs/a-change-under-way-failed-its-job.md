@@ -8,6 +8,8 @@ The tables said only that a change had begun. Nobody knew whether it had landed,
 
 ## Fix
 
+[Receipts](../decisions/receipts.md) have since replaced all of this.
+
 Before each step that may take effect, a call leaves a *deed* in the tables (`fs/src/deed.rs`). The successor compares that with the volume.
 
 | The step | It has landed if | It has not if |

@@ -1,6 +1,8 @@
 # `chown(-1, -1)` left a program's set-ID bits
 
-A node that cannot see the call now [serves no stranger](../decisions/single-user-mounts.md), and the call of a 32-bit program is seen. On a single-user mount the bits still stay if the file has capabilities too and is open for writing.
+Fixed where the node can see the call, and [one that can see none is refused](../decisions/single-user-mounts.md#then-the-refusal).
+
+The call of a single caller that a security module hides [fails](../decisions/single-user-mounts.md#a-single-hidden-caller) while the file is open for writing.
 
 ## How it showed
 
@@ -14,14 +16,13 @@ The kernel leaves the clearing to the node, and this call's `SETATTR` names noth
 
 Such a request is taken for a `chown` (`SetAttr::is_empty_chown`). But `file_remove_privs` sends the same before an `fallocate`. So if the file is open for writing, the node looks in `/proc` at the caller's call.
 
-Where that shows no `chown`, the bits are cleared all the same if the caller may do so. The kernel sends the request for an `fallocate` only if that would clear them too, or if it has just removed the file's capabilities.
+If it may not, the request fails, whichever call has sent it.
 
 ## What was tried
 
-In the two cases that are left, both calls send the very same requests. To guess `chown` would refuse `fallocate` to a stranger who may write the file, or make root's clear the bits. Nobody gains a right by the bits that stay.
-
-That guess was built, and undone: root's `fallocate` cleared the bits. Whatever the node answers is wrong for one of the two calls.
+For a hidden caller both calls send the very same requests, so whatever the node does is wrong for one of them. To guess `chown` refused `fallocate` to a stranger who may write the file, and made root's clear the bits.
+Then the node cleared them if the caller might do so, unless the file had just lost its capabilities. That left a stranger's `chown` with success, and the bits of a file with capabilities. Both guesses are gone.
 
 ## Test
 
-`a_chown_that_names_nobody_clears_the_set_id_bits_or_is_refused` and the test after it, in `tests/exactness/rare_calls.rs`.
+`a_chown_that_names_nobody_clears_the_set_id_bits_or_is_refused` and the four after it, in `tests/exactness/rare_calls.rs`.

@@ -16,6 +16,9 @@ So is an `O_DIRECT` read that stands in a busy ring of the file's last reader, e
 
 AIO and a ring's registered files [came later](large-and-asynchronous-copies-lost-their-witnesses.md). It still misses threads that are running or that it may not trace. To hand the pipes to the successor would cover those, and was not built.
 
+The machine's counts of pins used to clear any program. By their source, NFS and CephFS take plain references, which are not counted. So the counts now clear only a program whose direct sources are all on block devices.
+The price is a false `EIO` after an upgrade, for one that uses AIO or a ring with `O_DIRECT` on any other file system, btrfs included. Neither NFS nor CephFS was tried: in the test in `copiers.rs` a pipe stands in.
+
 ## Test
 
 `rejoining::transfers::a_read_into_a_mapping_that_spans_an_upgrade_is_not_lost_quietly`, and `a_rings_direct_read_…` beside it.

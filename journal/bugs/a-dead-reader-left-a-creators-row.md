@@ -19,3 +19,9 @@ Each keeper cannot simply drop it, as it does the dead. If the first had yet to 
 ## Test
 
 `a_dead_reader_leaves_no_row_of_a_creator_that_had_let_go`, in `locks/tests/simulated/silent_holders.rs`.
+
+## A silent creator's row was dropped
+
+`a_dead_creator_keeps_only_the_keys_that_it_had_not_handed_on` hung in 9 seeds of 255, and passed by the luck of its five. A writer's recall of the last reader was under way when the creator was suspected and the partition moved.
+The reader's release reached the new keeper before the writer's request, so the creator's row was alone and was dropped. No row means that the creator holds the key exclusively, and the writer waited for its replay.
+The row of a silent creator now stays. None of 1,005 seeds hangs.

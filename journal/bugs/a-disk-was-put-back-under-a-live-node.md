@@ -53,3 +53,19 @@ Any slow journal would also have held up the heartbeats. A second version waited
 Now the read is an ordinary command, whose time doubles, and only plain writes and UNMAP wait for it. Heartbeats are compare-and-writes, and go on.
 
 `fs/tests/fs/snapshots.rs` has the tests. What is left is a snapshot that has the last heartbeat *and* the last commit, and lacks only data or another node's work.
+
+## What a successor knows of it
+
+A successor was told of the heartbeat and not of the commit. So it served a snapshot that had the one and lacked the other, and its jobs went on without files that they had synced.
+That made `no_successor_serves_a_disk_that_has_been_put_back` fail by chance, until it waited for heartbeats.
+
+Now the tables keep the last confirmed commit's ticket, which costs a commit three stores to memory. A successor ends the mount if that journal is open and lacks the commit, or was replayed and ended before it (`journal/src/ticket.rs`).
+That takes four more reads in a row before it joins: the table of bad sectors, the head, about 1 MiB of the ring, and the sector after the last commit again. The words were unused, so an earlier release leaves them zero, or with a commit that is still true.
+
+The first idea was to note the commit's seal, as the live node does. That would end mounts on a correct disk: another node may replay the journal and unmap or reuse its ring while the successor looks.
+So the head decides, and is read again before a missing commit counts.
+
+A head of another journal proves nothing, since a repair writes one too. So a snapshot still passes if it has the last heartbeat and is from before the journal was opened.
+A last commit that was silently damaged looks like one that was taken back. It now ends the mount too, with the same message, where jobs would have gone on without it.
+
+The tests are `nor_one_that_has_the_last_heartbeat_and_lacks_the_last_commit`, and the last three in `crates/journal/tests/journal/cases.rs`.

@@ -1,6 +1,6 @@
 # A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended
 
-For a file's last page, `FALLOC_FL_ZERO_RANGE` is now refused instead. No stall is left, but a file's very first read by pages can fail.
+**Ended:** `FALLOC_FL_ZERO_RANGE` is now [always refused](../decisions/no-zero-range.md).
 
 ## How it showed
 

@@ -36,6 +36,11 @@ if that is locked here and open on another node (`calls/shared_memory.rs`). The 
 | Keep failing the survivors' syncs | LMDB has overwritten the commit's pages before it syncs. |
 | Write each held mutex to the disk as `FUTEX_OWNER_DIED`, and put it right when the lock leaves | Every path that reads, copies or cuts the file would have to undo that. |
 
+## A suspended waiter was missed
+
+After a stop, Linux continues a timed wait as `restart_syscall`, with the old arguments still in its registers. The node looked only for `futex`, so such a job slept until its timeout. It now takes both.
+A restarted `nanosleep` or `poll` whose argument lies in a mapped file gets a needless wake-up, which futexes allow. The test is `coherence::futexes::so_is_one_with_a_timeout_that_has_been_suspended`.
+
 ## What is left
 
 These are from reading. Futexes with priority inheritance are not woken, nor are threads that the node may not trace, or that have mapped the file only for reading.

@@ -4,12 +4,17 @@ Found by a tester (a model), 3 times of 3. An NFS client held a lock when the ga
 
 ## Cause
 
-By reading: the successor disowns the inode, so that the lock's holder cannot go on (`disown` in `fuse/src/cache/restoring.rs`). The handle names that inode for as long as anybody keeps it in the kernel.
+The successor disowns the inode (`disown` in `fuse/src/cache/restoring.rs`), and the handle names that inode for as long as anybody keeps it in the kernel.
+The first guess was that this stops the lock's holder. But a lost lock bars only its descriptor. The inode is disowned since the loser had it open for reading and writing, and so could store to its pages.
+
+## Fix
+
+By default [no page can be stored to](../decisions/writable-mappings.md), so nothing is disowned.
 
 ## What is left
 
-It is open, and no fix was tried. The handle would have to lead to a new inode while the old one stays refused.
+With `--writable-mappings` it is as it was. A killed process can make no new mapping, so a second look at its mappings after the kill could spare most inodes. That was not built.
 
 ## Tests
 
-`tests/rejoining/bystanders.rs` has one that is expected to fail, with plain jobs in place of the servers.
+`a_handle_outlasts_anothers_lost_lock`, in `tests/rejoining/bystanders.rs`. The one after it has that option, and is expected to fail.

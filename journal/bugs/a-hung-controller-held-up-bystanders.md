@@ -22,7 +22,7 @@ It was undone for three reasons.
 
 1. **It could lose confirmed data.** The drain goes on to abort the first attempt, and SCSI does not say what an aborted write leaves in its range. A controller that had taken half of the data into its cache may drop those
    sectors, or put back what was there before. That would come after the second attempt had been answered and `fsync` had returned, and a replay stops at the damaged commit. The stand-in disk does no such thing, so no test showed it.
-2. **It broke [P6](../../docs/promises.md),** by which no write is sent again while its first attempt could still land.
+2. **It broke [P6](../../tests/promises/list.md),** by which no write is sent again while its first attempt could still land.
 3. **It only put the stall off.** An independent tester of the failover let the node go on for one lap of its ring. The next commit then waited for the held one, and other nodes waited again for files that had long been closed.
 
 Writing the commit a third time after the drain would not mend the first: the node may die before it does. A safe fix must put the second attempt in *another* place, where the replay also looks. That is a change of the format, and has not been built.

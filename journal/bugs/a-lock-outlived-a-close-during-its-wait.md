@@ -1,5 +1,7 @@
 # An `fcntl` lock stayed after its job, whose descriptor had been closed during the wait
 
+What is said to be left on a node without privileges has ended: [such a node is now refused](../decisions/single-user-mounts.md#then-the-refusal).
+
 **Fixed. A wrong `EBADF` is left** for a caller that the node cannot see.
 
 ## How it showed

@@ -4,12 +4,14 @@ Found by a tester (a model). Kills barred 7 of 48 jobs that each appended 1 MiB 
 
 ## Cause
 
-The node writes the whole call at its first piece. A successor would write the later pieces again, so `expect_pieces` in `fuse/src/calls/placing.rs` stakes the job until the last is answered.
+The node writes the whole call at its first piece. A successor would write the later pieces again, so `expect_pieces` in `fuse/src/calls/placing.rs` staked the job until the last is answered.
 
-## What is left
+## Fix
 
-It is open, and no fix was tried. The tables would have to tell the successor which pieces are written already. Without the stake, bytes would be doubled silently.
+The tables name the call that was written ahead, by its thread and that thread's count of finished writes (`takeover/ahead.rs`). A successor only answers its other pieces. The stake remains for a kernel that keeps no such count.
 
-## Tests
+To fail those pieces would not do: the call would return a short count, and its program would write the rest again.
 
-`tests/rejoining/bystanders.rs` has one that is expected to fail.
+## Test
+
+`a_lone_appender_outlasts_a_kill_between_its_pieces`, which was expected to fail.

@@ -16,6 +16,7 @@ A commit that the array garbles as it writes it is mended in the same way.
 
 **Cost.** One read for each commit, in a row with its write, and two for each checkpoint. So whatever waits for a commit waits for one more round trip to the disk: `close` after a write, `fsync`,
 the handing on of a changed file, and with `--rejoin` every change. Four commits may now be in flight for two, so that as many are being written as before.
+The read has since been [sent along with its write](../decisions/round-trips-of-a-write.md).
 
 In the simulator, 48 nodes move four directories into each other, at 20 ms a command (`no_move_starves_while_all_nodes_tangle_a_few_directories`):
 

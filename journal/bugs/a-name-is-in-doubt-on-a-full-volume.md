@@ -7,6 +7,10 @@ In the same load, 1% to 10% of the jobs that met a kill were barred. That was be
 
 Not established. One guess is the `Stale` with which `fs/src/names/owner/sent.rs` can end its check of an update.
 
-## What is left
+## Fix
 
-It is open, and no fix was tried. It shows only by chance, and has no test.
+That check has gone, with all inference: the successor looks up a [receipt](../decisions/receipts.md). The tester's load was not run again, so the guess is unconfirmed.
+
+## Test
+
+`a_removal_on_a_full_volume_is_made_once` in `crates/fs/tests/fs/owners/resumed.rs`.

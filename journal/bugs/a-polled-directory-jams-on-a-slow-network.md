@@ -57,6 +57,23 @@ The runs on 16 machines were not repeated, so the second jam's cause is still on
 A move of the owner's file into another directory was still confirmed alone, and so was each rename to a name of its own, as when jobs claim frames. All calls on files that replace none now share the convoy of the removals.
 Each fetches its other directory first, as it does its file. `and_so_are_moves_that_it_makes_into_another_directory` failed before.
 
+## Two more, which seeds had hidden
+
+A change to `mkfs` moved the simulator's random stream, and two tests failed. The first guess was the hush. It was wrong: neither test has an update that waits for one. `ALLMEND_SIM_SHIFT` was added to run a test on many streams.
+
+**A convoy left out calls whose other directory was busy on the owner itself.** When that lock arrives, the calls that waited for it take it in turn, only to drop it and join the convoy. The convoy began between two of them, found the lock taken, and sent its members to be confirmed alone.
+That happened to one node's 32 calls in every run, and only just kept the test's limit. A convoy now waits up to 1 ms for locks that are here, and a call that it has left out for its other directory joins the next.
+
+**A convoy starved behind a node that kept replacing its own last file.** That node has the replaced file, so it sends updates. By the time the convoy had fetched that file, the name stood for the next. An update that would replace a file now gives way to a convoy that waits for the name, and joins it.
+
+| | Before | After |
+|---|--:|--:|
+| Longest of 192 moves, in 200 seeds | 0.98 to 1.00 s | 0.26 s |
+| Worst mean of the renames onto one name | 3.13 ms, in 200 seeds | 1.34 ms, in 400 |
+| Seeds above that test's limit of 1.33 ms | 3 of 200 | 1 of 400 |
+
+The usual mean is still 1.24 ms, since a convoy starts with the first call that is ready. To wait for those that are fetching their files would lower it, and was not tried.
+
 ## What is left
 
 A forwarded call that no convoy takes is still confirmed alone: one that moves or removes a directory, exchanges two names, or replaces a file in another directory. That does not feed on itself, but it allows the directory only one such call in a round trip.

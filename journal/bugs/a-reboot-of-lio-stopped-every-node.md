@@ -30,6 +30,9 @@ Otherwise the second reboot would lose what the first had spared.
 A node's own key can be lost in that way too. A first version had each node save its key again after each login. That made it worse: in seed 9 of the simulator's `--syscalls`, the first node's saving dropped the key of
 the second, which had not logged in yet, and the next restart stopped it. Now a node on LIO that finds its key gone registers again if its slot shows no fence, as one does that is short of a path.
 
+**A reboot in the middle of a registration** got past that rule: the session logged in again, and did not yet rely on the reservation, so it finished without waking the sentinel. If no registration changed before the next reboot, that one lost the reservation and stopped every node.
+Seed 937 of the simulator showed it. Now every login of a session that has a key wakes the sentinel.
+
 ## Test
 
 `cluster/tests/simulated/lio_restarts.rs`, with the fault `restarts_like_lio`. On LIO itself, `scripts/test-against-lio` reboots the guest twice under load, and once with nobody mounted.

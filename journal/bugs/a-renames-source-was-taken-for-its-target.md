@@ -47,6 +47,23 @@ In `fuse/src/calls/refusals.rs`:
 In the first and the third case, [the kernel's own refusal](the-kernel-refuses-a-rename-by-two-lookups.md) can show where it used to be prevented. In the second, a source that is a directory
 loses its dentry, as a target does. A rename that meets no race does no more than before.
 
+## Two more ways to be sent back twice
+
+Seeds 31002499 and 31002923 of `--syscalls` failed so on `e0fb3075`. Both were traced there, and pass there with the fixes. The merged code had not shown either in 6,000 seeds.
+
+| Seed | The first try | The second | Fix |
+|---|---|---|---|
+| 31002499 | The kernel checked the rights of the target's directory, which had been removed. That `ESTALE` recorded no target. | It found the target's shared inode, and another node moved that directory. | The node had already read the call's paths for that check. It now records the target by its last name (`dentries/removed.rs`). |
+| 31002923 | A rename of a name to itself was taken for one from a like name, which had gone. | Another node replaced the directory between the two lookups. The new one was not empty, and so got no private inode. | A second try that finds two directories in a row under one name is taken to rename that to itself (`Retries::note_found`). |
+
+To fail the first with `ENOENT` was considered, as Linux would. But the check may be of the last component, whose name can have a successor. A private inode for every empty directory in any second try would detach mounts.
+
+The cost is as above. In the first case an empty directory on the way that is called like the target loses its dentry. In the second, so does a target that another node replaces between its two lookups.
+`a_rename_that_a_removed_directory_has_sent_back_…` and `a_rename_to_its_own_name_that_was_taken_for_another_…`, in `tests/coherence/retrying.rs`, each said `ESTALE` on Linux without the fix.
+
+A third way came in seed 32000152 of later code. A second try had found its private target, and another thread's lookup then made that name trusted. The node could not tell which inode the kernel meant, and sent the call back again.
+If both inodes are of the directory that is to go, it does not matter, and the call now goes on (`Adapter::meant`). That seed passes with the fix. **No test holds it:** one that was written for Linux passed without the fix too, presumably since the name did not become trusted.
+
 ## What is left
 
 By reading, one case remains, which no seed has shown. The paths end differently, but one has a directory on its way that is called like the target, and the lookup of that is taken for the

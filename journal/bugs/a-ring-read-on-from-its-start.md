@@ -1,6 +1,6 @@
 # On Linux 6.18, io_uring read the same bytes again and again
 
-Fixed for reads and writes at an offset. Those at the descriptor's position are refused where they would do harm, as far as the node can see.
+Fixed for reads and writes at an offset. Those at the descriptor's position are refused where they may do harm. [The second fix](#the-second-fix) replaced what comes before it.
 
 ## How it showed
 
@@ -67,11 +67,60 @@ It now looks at a thread's first reads through an inherited descriptor, and ends
 A tester (a model) showed that this mends only a read that is alone. With two in flight at the end of a growing log, an inherited try can take over a new read's progress. It is also missed as the second with `O_NONBLOCK`, and among 100.
 And linked reads, which look like a further try, get up to 128 false `EINTR`. The fix stays, since the old bug gave wrong bytes to a single reader. To end the kind, each read's progress would have to lie in the tables. A successor still knows nothing of unfinished direct writes, or of transfers at the position.
 
+## The second fix
+
+The guards went by FUSE's version, and both of its bounds were wrong. Debian's 7.3.11 has the bug: a read of 4,096 bytes from a file of 100 returned 4,096, and a synced write was lost.
+So has its 6.1 with `O_DIRECT`, which nobody had suspected: the first test in [a guest](../decisions/guests-and-probes.md) read 4,194,304 bytes from a file of 2,457,607. A probe now decides.
+
+The rule became: a transfer fails if it may begin at a position that was left behind. For the rest of a short transfer, the question is which request that is.
+
+| Option | Outcome |
+|---|---|
+| Refuse to mount unless rings are off | Not built. The setting is the whole machine's. |
+| Tell it by the caller's stack, as before | A linked read looks the same, and a worker's second try was missed. |
+| Count the unfinished reads, and fail as many | Not built. If a linked read takes the error, the real rest gets wrong bytes. |
+| Say `EAGAIN` to a short read until a worker has it | Not built. A read of several requests is continued after its first. |
+| **Answer the ring's poll with "not ready", and wake it** | Chosen (`continuations.rs`). The woken thread polls for other events, directly before its try. |
+
+The rest is no longer answered from another offset. It is ended, so a mistake costs an error and never a byte. One bit in the descriptor's record tells a successor that some thread was between that poll and its try.
+
+The first version expected `POLLRDHUP` in the poll after waking. Debian's kernels leave that out for a write, so a short write still overwrote itself, in all three guests. No probe tries the order of these polls; only the guests do.
+
+For the position, the burden of proof was turned round. A ring's transfer is in doubt unless an entry has its offset and none lacks one, or no descriptor of the file is at that offset.
+Entries alone would not do: a busy ring reuses them, and a database that rewrites a page would get errors. Reads and writes share the doubt, which ends the `read` after a ring's write. A second bit hands it to a successor.
+
+That costs a look at the caller for each transfer by a ring or with `O_DIRECT`, on those kernels, and no responder answers such a read. On 6.1 a ring's write without `O_DIRECT` now pays the polls too. None of this was measured.
+
+## The first transfer fails too
+
+To let an operation at offset -1 succeed left `lseek` a wrong answer, and with it each transfer after a relative seek. That was put down to the kernel, wrongly: the node can refuse the operation.
+The reason against that had been a mended kernel of the same FUSE version, and the probe has ended it. So one that is seen to be at -1 now says `ESPIPE`. The price is a program that makes just one such transfer, and has worked.
+
 ## What is left
 
-- **A plain `read` after a ring's write at offset -1 still starts from the old position.** It cannot be told from one that reads back after an `lseek`. So does any call after an entry that cannot be seen, after a read that a worker makes unannounced or that is not the ring's first of that descriptor, or with a transfer at an offset in between.
-- Without the right to read stacks, a new read can be taken for the continuation of another that covers its offset, if one thread submits them together. With that right it takes a linked read.
+Only `fuse_direct_IO` can mend an operation at -1 that **passes for one with an offset.** The proof, by reading Linux 7.3.11:
+
+1. The node cannot move the position. `kiocb_done` stores `ki_pos` in it after the reply, and `__fuse_direct_IO` has moved only a copy. With `FUSE_ASYNC_DIO` nothing is stored at all.
+2. It cannot put `lseek` right, since `fuse_file_llseek` sends no request for `SEEK_CUR`.
+3. So it can only refuse, and must know which operations. `io_kiocb_update_pos` replaces -1 by the position before FUSE is called, and marks that only in the ring's own request (`REQ_F_CUR_POS`). The FUSE request is that of an operation whose offset is the position.
+4. The only other trace is the entry, which the program may overwrite once it is submitted. If the ring then has an entry with that offset, request, ring and position are those of a program that gives offsets.
+5. To refuse both would fail every ring's transfer at offset 0 of a file that was just opened.
+
+| The ring shows | The operation | `lseek` after one at -1 | The next transfer there |
+|---|---|---|---|
+| Only an entry at -1 | Fails | Right | Right |
+| Both kinds, as after a fallback to offsets, or neither | Succeeds | Old | Fails |
+| Only one with that offset | Succeeds | Old | **Goes ahead** |
+
+An append at -1 could be refused, and is not: the manual of `e0fb3075` advises it, and its bytes go to the right place. The position after an append [is unreliable anyway](append-went-by-an-old-size.md).
+
+Two smaller things are Allmend's own:
+
+- After a kill between the poll and its try, the successor does not know the thread. So each thread's first transfer by a ring through that descriptor says `EINTR`.
+- An older release records neither bit, so its successor knows of no doubt from before the upgrade.
 
 ## Test
 
-`transfers_at_the_position_follow_each_other_or_are_refused` tests the refusal, and passed on 6.18 in 3 runs of 3. On 7.3 it passes either way. `reads_across_the_end_of_a_file_get_its_bytes_once`, in `exactness::rings`, fails on 6.18 without the fix. So does `a_write_that_finds_the_volume_full_half_way_overwrites_none_of_its_own_bytes`. With it, all of `exactness::rings` and `exactness::pins` passed there, and the two long reads 8 times of 8.
+`exactness::rings::positions`. These pass either way on a kernel that moves the position, so they count in the guests.
+One demand was given up: a write at offset 0, after one at offset -1 that is still in the ring, is now refused where the position has stayed. In the other order the same entries lost a write.
+The tests of a next transfer first put an entry with an offset in their ring, since their first one at -1 would now be refused.

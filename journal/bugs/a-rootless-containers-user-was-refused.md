@@ -1,5 +1,7 @@
 # A rootless container's user was refused his own files
 
+What is said to be left has ended: [an upper layer is now refused](../decisions/no-upper-layers.md).
+
 **Found by** a tester (a model).
 
 **How it showed.** In an overlay that a container's own root had mounted, another of its users got `EACCES` in his directory of mode 700, and `tar` left his files out with no error. After a takeover, he could no longer change any file of his.

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-A successor with one cut link joined every 12 s, held up the others, and was evicted again. So did all successors in a long failure of the whole network. [P26](../../docs/promises.md) says that one joins only once the members answer or have stopped beating.
+A successor with one cut link joined every 12 s, held up the others, and was evicted again. So did all successors in a long failure of the whole network. [P26](../../tests/promises/list.md) says that one joins only once the members answer or have stopped beating.
 
 ## Cause
 

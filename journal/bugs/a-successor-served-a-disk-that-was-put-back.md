@@ -13,7 +13,7 @@ A node stops when it finds its heartbeat gone back, but its successor did not kn
 ## Fix
 
 The tables keep the last heartbeat that the disk has confirmed. A successor ends the mount if that node's sector has an earlier count, or its slot an earlier generation.
-As for [a live node](a-disk-was-put-back-under-a-live-node.md), a snapshot that has the last heartbeat is not noticed. Nor is one whose slot another node has taken since.
+As for [a live node](a-disk-was-put-back-under-a-live-node.md), a snapshot that has the last heartbeat and [the last commit](a-disk-was-put-back-under-a-live-node.md#what-a-successor-knows-of-it) is not noticed. Nor is one whose slot another node has taken since.
 
 ## Test
 

@@ -12,11 +12,19 @@ Each of those calls also opens the root. Its release names no thread, so it was 
 
 The node's own releases are answered at once. Programs wait 2 s at most for the sizes of the files that have no writer, and the rest follow while they run.
 
+## A lock from the hidden end
+
+A lock from `SEEK_END` was counted from the size that hides the end, so two nodes held conflicting locks. The request has only the sum. At first a lock that started near 4 EiB got `ENOLCK`. And until a size was back, `statx` with `AT_STATX_DONT_SYNC` showed 4 EiB.
+
+Now [no end is hidden between two nodes](a-false-end-between-two-nodes.md), which ends both. A successor learns all the kernel's sizes in the pass that reviews their owners, and lowers only those of files that have shrunk.
+The test is `a_lock_from_the_end_that_waits_for_a_successor_is_in_its_place`.
+
 ## What is left
 
-Every file is still opened again before any call is answered. With 100,000, a bystander waited 33 s, in a development build on an overloaded machine. No release build was timed.
-Until its size is back, `statx` with `AT_STATX_DONT_SYNC` shows 4 EiB, and a lock that counts from the end goes by that.
-Neither asks the node, and the only other choice is [a false end of file](a-false-end-between-two-nodes.md).
+Every file is still opened again before any call is answered. With 100,000, a bystander waited 33 s, in a development build on an overloaded machine. Without the hidden ends it was 23 s after an upgrade and 29 s after a kill, likewise. No release build was timed.
+
+A mount that has ended, and an inode that a successor has disowned, still get the size of 4 EiB. Every call that asks the node fails there, but `statx` with `AT_STATX_DONT_SYNC` and `FIONREAD` do not ask.
+That is not Linux's alone. [To keep the gate shut for good](../decisions/read-gate.md#on-a-dead-mount) would end it, and was built once. Every read of an open file would then say `EPERM`, also after a clean leave, where `ENOTCONN` is promised.
 
 ## Tests
 

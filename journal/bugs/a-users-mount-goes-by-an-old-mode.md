@@ -1,5 +1,7 @@
 # An ordinary user's mount went by an old mode
 
+What is said to be left on a node without privileges has ended: [such a node is now refused](../decisions/single-user-mounts.md#then-the-refusal).
+
 **Open for a moment in each second, for a caller that the node may not trace and that starts from the file itself. Open for any caller whose check stalls for a second.**
 
 It grants nobody a right any more: such a mount [serves only its own user](../decisions/single-user-mounts.md).

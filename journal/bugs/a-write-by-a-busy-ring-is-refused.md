@@ -29,4 +29,9 @@ for a plain one would let an append overwrite another node's in silence.
 
 ## Cost
 
-Up to four notifications a second for a file that is open for writing and grows elsewhere. [Linux 6.19](a-seek-found-the-hidden-end.md) probably takes no lock for them, so only the second counts there.
+Up to four notifications a second for a file that is open for writing and grows elsewhere.
+
+## Without the second
+
+The second had stayed, for [a kernel whose notification takes no lock](a-seek-found-the-hidden-end.md). There it let a late append overwrite another. Now [a probe](../decisions/guests-and-probes.md) sees whether the notification waits.
+If so, the lock alone is the proof. If not, such a write stays in doubt until its descriptor is opened again.

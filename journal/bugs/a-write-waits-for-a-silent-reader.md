@@ -2,7 +2,7 @@
 
 ## How it showed
 
-The [check of the promises](../checks/promise-check-d7d919c.md) saw a write take 3 s beside a paused node that had only read the file. [F10](../../docs/promises.md) says about 0.7 s,
+The [check of the promises](../checks/promise-check-d7d919c.md) saw a write take 3 s beside a paused node that had only read the file. [F10](../../tests/promises/list.md) says about 0.7 s,
 though the table in [recovery.md](../../docs/recovery.md) that it sums up has always left out changes of bytes and size.
 
 ## Cause

@@ -8,6 +8,8 @@ A [deed](a-change-under-way-failed-its-job.md) has room for 16 states of a file,
 
 ## Fix
 
+[Receipts](../decisions/receipts.md) have since replaced this, and its commits: the steps that only reserve are simply made again.
+
 A deed keeps the latest 16 states. An allocation commits after every 8 steps, so a crash leaves one of those.
 A call that only reserves space keeps its `ENOSPC` or `EDQUOT`, since those may always leave a part done. A repeated punch or zeroing that fails still says `EIO`, since bytes may have changed.
 

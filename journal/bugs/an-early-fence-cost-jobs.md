@@ -24,8 +24,13 @@ The first lock or fault after a quiet second waits for one write to the disk.
 
 ## What is left
 
-A lone change, or one in the first tenth of a second of a run, can still meet an early fence. To cover it would take a heartbeat before each such change.
+A lone change, or one in the first tenth of a second of a run, can still meet an early fence. Since it has a [receipt](../decisions/receipts.md), that costs it nothing.
+
+## Since then
+
+[Retained locks](../decisions/retained-locks.md) and [receipts](../decisions/receipts.md) have ended the trade for locks and changes, so [busy nodes are fenced early again](../decisions/early-fences.md#busy-nodes).
+The patience stays for writable mappings, for a raised `--confirm-within`, and on volumes without `retained-locks`.
 
 ## Test
 
-`a_short_pause_costs_no_job_its_lock_its_stores_or_its_writes`.
+`one_whose_jobs_have_something_to_lose_outlasts_a_short_pause`.

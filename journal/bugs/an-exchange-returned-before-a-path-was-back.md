@@ -22,7 +22,7 @@ A node that is itself waiting in a rename answers at once, as before.
 
 ## Test
 
-`both_directories_have_their_paths_when_an_exchange_returns` and `a_node_that_has_only_hidden_a_directory_does_not_confirm_its_move`, in `tests/coherence/moving.rs`.
+`both_directories_have_their_paths_when_an_exchange_returns` and `a_rename_waits_for_a_node_that_is_slow_to_hear_or_to_follow`, in `tests/coherence/moving.rs`.
 
 ## Cost
 

@@ -1,5 +1,7 @@
 # A rename in an overlay left its file stale for good
 
+What is said to be left has ended: [an upper layer is now refused](../decisions/no-upper-layers.md).
+
 **Partly open.** What is left is an error, and never another file.
 
 ## How it showed

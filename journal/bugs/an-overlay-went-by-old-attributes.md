@@ -1,5 +1,7 @@
 # An overlay went by old attributes
 
+What is said to be left has ended: [an upper layer is now refused](../decisions/no-upper-layers.md).
+
 **Found by** a tester (a model). `c7713e51` has all three.
 
 ## How it showed

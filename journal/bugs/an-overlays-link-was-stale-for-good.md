@@ -1,5 +1,7 @@
 # A hard link in an overlay was stale for good
 
+What is said to be left has ended: [an upper layer is now refused](../decisions/no-upper-layers.md).
+
 **Found by** a tester (a model).
 
 **How it showed.** With `metacopy=on`, one of the two names of a linked lower file said `ESTALE`, also after mounting again.

@@ -1,5 +1,7 @@
 # A worker went on after losing stores that it had made through an overlay
 
+What is said to be left has ended: [an upper layer is now refused](../decisions/no-upper-layers.md).
+
 Found by a tester (a model).
 
 ## How it showed

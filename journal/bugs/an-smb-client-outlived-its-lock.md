@@ -25,3 +25,26 @@ If Samba or its machine restarts, or the connection breaks, Linux's client still
 `nor_does_that_smb_client_if_samba_restarts` is expected to fail.
 
 An NFS client that has lost a lock can still change other files, since one process serves all clients.
+
+## Why only Linux or Samba can end it
+
+[The terms](../decisions/what-counts-as-outside.md) say what counts. This holds for the clients of 6.1, 6.12 and 7.3.
+
+**The path.** After a cut, the next use of a file calls `cifs_reopen_file`. That opens it by name and calls `cifs_relock_file`, whose result it drops. The write then goes out on the new handle.
+If a job has taken the lock and released it meanwhile, the relock even succeeds. To the node this is a new process that opens, locks and writes, as a new program on that workstation would.
+
+| Lever | Why it fails |
+|---|---|
+| Refuse the new lock | The client drops the answer. |
+| `durable handles = yes` | A handle dies with its `smbd`. When the client hears that, it opens the file afresh. |
+| `strict locking` | It refuses a write only while somebody else has the lock. |
+| `locking = no`, `posix locking = no` | Locks then succeed, and exclude no job at all. |
+| Keep a dead `smbd`'s locks | The client can come back at any time, or never (term 2). And after a broken connection `smbd` unlocks, just as for a program. |
+| Refuse the file to new processes, or the share to that workstation | Nothing says when its programs have closed their files, so the refusal could never end (terms 1 and 2). |
+| Refuse all locks, or all writes, over SMB | Every client would lose them, Windows too (term 1). |
+
+Only Samba sees a difference: the client names its old session when it sets up the new one. `smbd` uses that just to close the old, and no setting refuses it.
+
+**The smallest change** is in the client: mark a file that had locks when it was cut off, and fail its reads and writes. To heed the result of `cifs_relock_file` is not enough.
+
+**NFS** does that (`NFS_LOCK_LOST`), and so does **CephFS** (`CEPH_I_ERROR_FILELOCK`). Both fail only that file. Nor can a gateway do more for an NFS client, since Ganesha does not say whose call it makes.

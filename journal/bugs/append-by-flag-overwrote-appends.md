@@ -1,5 +1,7 @@
 # `RWF_APPEND` overwrote another node's appends, or left a hole
 
+What is said to be left on a node without privileges has ended: [such a node is now refused](../decisions/single-user-mounts.md#then-the-refusal).
+
 Open for callers that the node may not trace.
 
 ## How it showed

@@ -13,9 +13,14 @@ After such a write the kernel truncates the file to the size that it knows (`fus
 For a truncate to a size that the kernel has just had, the node looks at the caller's system call. From `io_submit` it changes nothing, nor from io_uring unless a ring has that very truncate.
 If the call cannot be seen, that holds when the thread's last write has failed. It answers `EIO` unless the size is right already: the kernel ignores that, and a program is not misled.
 
-A write from a bad address sends no request, so where the call cannot be seen, nothing tells its truncate from a real one. There a truncate is refused if it goes to the kernel's own size while the file is longer.
-Left: a size of zero, which every `O_TRUNC` has, a descriptor that is [saving the file](append-by-flag-overwrote-appends.md), and a request that comes after the kernel has heard of the growth.
+A write from a bad address sends no request. So for a caller that a security module hides, nothing tells its truncate from a real one: `fuse_do_truncate` gives `fuse_do_setattr` a size and the open file, as `ftruncate` does.
+[Both fail](../decisions/single-user-mounts.md#a-single-hidden-caller), unless the call has surely found a larger size.
+
+## What was tried
+
+At first such a truncate was refused only if it went to the kernel's own size while the file was longer, and never to size 0. That still cut a file which its kernel took for empty, and any file if the request came after the kernel had heard of the growth.
+To fail all was held to fail every `O_TRUNC` too. It does not: `fuse_do_setattr` names no file for that.
 
 ## Test
 
-`exactness::appends::a_failed_asynchronous_write_cuts_nothing_off_but_a_truncate_after_it_does`, with `EFAULT` and `ENOSPC`, and `an_untraced_write_from_a_bad_address_cuts_nothing_off`.
+`exactness::appends::a_failed_asynchronous_write_cuts_nothing_off_but_a_truncate_after_it_does`, with `EFAULT` and `ENOSPC`, and `an_untraced_write_from_a_bad_address_cuts_nothing_off` with the test after it.

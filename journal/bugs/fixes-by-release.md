@@ -48,7 +48,7 @@ Mounts and rights:
 - A check of permissions waits until the kernel has another node's `chmod`, and fails with `EIO` if that takes over 30 s. It used to go on after a second.
 - A file keeps its capabilities when a mapped page is written back or a stranger's `chown` is refused, and its `trusted.*` attributes when an overlay copies it up for a container. Root of a user namespace keeps set-group-ID as on ext4.
 - A mount from `/etc/fstab` leaves its directory immutable if it fails, or if its node is stopped by a signal, so that no job writes to the local disk. The next mount undoes that, and so does `chattr -i`. `umount` leaves it open. `allmend mount --seal` does the same.
-- **A node that may not see every caller serves only its own user,** and logs what it lacks. `user_allow_other` has no effect any more. Before you upgrade a node that serves several users, run it as root; in a container, add `--cap-add SYS_PTRACE --cap-add DAC_READ_SEARCH`, and `--pid host` if its jobs run outside. See [single-user mounts](../../docs/operations.md#single-user-mounts).
+- **A node that may not see every caller serves only its own user,** and logs what it lacks. `user_allow_other` has no effect any more. Before you upgrade a node that serves several users, run it as root; in a container, add `--cap-add SYS_PTRACE --cap-add DAC_READ_SEARCH`, and `--pid host` if its jobs run outside. See [single-user mounts](../../docs/install.md#privileges-and-containers).
 - `allmend check-disk URL` tries what fencing needs, and counts how many nodes fit. `mkfs` refuses an array that refuses resets, that lets no login end another's session, or that is thin behind a volatile cache. Volumes that exist still mount; check their array when they are next unmounted.
 - A dead node's write could land after its recovery on a target whose PREEMPT AND ABORT does not wait, such as FreeBSD's. A fence now needs a login under the dead node's names, or a reset, and a failover with writes in flight resets the LUN. Allow both at the array: without them a recovery can take `--disk-command-timeout`. FreeBSD and TrueNAS are used through one portal group, as LIO is.
 - With the feature `drain-marks`, no write that a lost controller holds lands after its node's fence when the array gives old keys back, and `allmend fence` needs no reset merely because it has just logged in.
@@ -234,5 +234,5 @@ New:
 - A killed program leaves its call within a second, and root can remove a name whose inode is damaged.
 - `scripts/measure` is now `allmend measure`.
 
-Given up: the kernel no longer checks permissions, so [a few checks](../../docs/semantics.md#what-fuse-cannot-give) that it makes without asking are not made, and a
+Given up: the kernel no longer checks permissions, so [a few checks](../../crates/fuse/README.md#what-fuse-cannot-give) that it makes without asking are not made, and a
 node refuses to mount where it cannot see its callers in `/proc`.

@@ -27,10 +27,35 @@ The tables said which jobs and descriptors depended on a write, but a loss was n
 
 Each write to a file that is open on another node, as under `tail -f`, waits for its data and a commit. It goes on doing so after that node has closed the file, until the file grows or its lock moves.
 
+## Directories, and descriptors that are opened later
+
+That fix did not cover an `fsync` of a *directory* on another node, nor one through a descriptor that was opened after the death. Programs open a directory just to sync it.
+
+Nothing is free here. Before a call returns, either the change or some evidence of it must have left the machine.
+
+| Option | Cost | Outcome |
+|---|---|---|
+| The keepers know which exclusive locks the dead node had. Fail an `fsync` of those files. | None | By reading: a directory's lock stays for as long as nobody wants it, so nearly every such error would be false. |
+| Commit a presumed loss in each file and directory before a burst of changes, and take it back afterwards. | A commit for each burst | By reading: a job that is retried on a healthy node would get `EIO` from the `fsync` of its own directory, as would SQLite's rollback. That breaks F1 at every crash. |
+| Only names wait for their commit, as on NFS. | Writes 40 us, a small file 3,270, `unlink` 1,350 | Measured. It leaves the half about data open. |
+| **Every change waits, as under `--rejoin`.** | Below | No error and no new state. Mounts that are not told of `sync` did so already. |
+
+One client, a disk of 250 us, four busy cores, three runs in turn. Microseconds for each:
+
+| | a write of 4 KiB | of 1 MiB | a new file of 4 KiB | `unlink` | `mkdir` |
+|---|---|---|---|---|---|
+| buffered | 37, 39, 41 | 1,632, 1,875, 1,525 | 1,964, 1,984, 1,854 | 78, 87, 73 | 72, 84, 73 |
+| every change waits | 1,819, 1,750, 1,681 | 4,519, 4,131, 4,286 | 3,330, 3,095, 2,989 | 1,345, 1,229, 1,261 | 1,401, 1,273, 1,376 |
+
+On plain mounts `farm` (16 nodes, 3,000 operations a second, twice each) makes 0.41 disk writes for an operation where it made 0.33, and 4.0 messages where it sent 3.9.
+Its p99 rose from 34 and 41 ms to 129 and 135, on four cores of an overloaded machine. Nothing changes with `--rejoin`.
+
+That is dear, so the old way stays behind `--buffered`. Most tests use it, since a node that buffers has more to get wrong. With `ALLMEND_BUFFERED=false` they do not, and `posix` and `coherence` passed that way.
+The test of the default is `an_fsync_through_a_later_descriptor_covers_the_changes_of_a_node_that_has_died`.
+
 ## What is left
 
-An `fsync` of a *directory* on another node still succeeds after a plain mount has died with names that it had not confirmed. So does one through a descriptor that was opened after the death, unless a successor has counted the loss by then.
-`an_fsync_of_a_directory_covers_the_names_of_a_node_that_has_died` is expected to fail. Programs open a directory just to sync it, so only a commit for every change of a name would mend that, as under `--rejoin`.
+With `--buffered` the bug is as it was. `an_fsync_of_a_directory_covers_the_buffered_names_of_a_node_that_has_died` is expected to fail.
 
 ## Stores to a mapping
 

@@ -1,6 +1,6 @@
 # A lease is believed after a pause that the clock did not see
 
-**Open.**
+**Outside,** for all that the kernel answers by itself.
 
 ## How it showed
 
@@ -26,6 +26,18 @@ It was taken out again, for two reasons.
 
 It was put back once more, in "Try again to have every lock wait for a fresh heartbeat", on the view that a fix may cost speed. The test below passed again.
 But of the file system's 469 tests only 176 had ended after 200 s, and 76 of those had failed. They were not looked at one by one. A mount whose every lock waits for a heartbeat is of no use to any farm, and the bug takes a rare kind of hypervisor. So it was undone.
+
+## Why only a power switch can end it
+
+By [the terms](../decisions/what-counts-as-outside.md), the two runs above are the proof for whatever is answered without a message to another machine. No change to Linux helps either, since the kernel's state is the same in both.
+
+- **Mappings, `getcwd` and the cached size** can never be made to send one. [A frozen machine](../decisions/pages-of-a-dead-node.md#why-only-a-power-switch-can-end-it) has the path. Here the watchdog does not even know that it should act, until a heartbeat is refused.
+- **Attributes and names with a timeout** go by `jiffies` (`fuse_update_get_attr`, `fuse_dentry_revalidate`, in Linux 6.1 and 7.3), which has stood still too.
+- **The rest has a lever,** which was built twice and undone: no timeouts, and a round trip to the disk for each lock. It would make `stat` and `read` right, at the price above, and leave the first kind.
+
+A clock that the hypervisor keeps running makes this the case of a frozen machine. A node cannot find out beforehand whether it has one, since that can depend on how the machine is paused.
+
+NFS goes by `jiffies` for its attributes too, and promises no more. CephFS believes a capability until `jiffies` reaches its session's time (`__cap_is_valid`), so it has the same fault.
 
 ## Test
 

@@ -38,7 +38,7 @@ Both were undone. They let a node publish only 22 files a second in a directory,
 ## Test
 
 `a_file_whose_name_was_replaced_as_it_got_another_can_be_linked_to` and `an_open_file_whose_name_was_removed_as_it_got_another_can_be_linked_to`, in `tests/coherence/renaming.rs`. The simulator no longer excuses the refusal.
-`so_can_one_that_only_a_path_descriptor_holds` is for the later count.
+`so_can_one_that_only_a_path_descriptor_holds` is for the later count. `even_by_a_call_that_has_sent_its_last_request_before_the_removal_ends` is expected to fail: it has the assertion that went with the undone fix.
 
 ## Cost
 

@@ -16,11 +16,12 @@ The kernel does not pass `RWF_NOAPPEND` on either.
 
 The offset after a write that may have been an append counts as such a size. A write through `O_APPEND` has its caller's system call read, unless it is at the true end. At first the kernel's size was enough, and a review saw that an overtaken `RWF_NOAPPEND` then moved.
 
-Left: the callers whose flags cannot be read.
+For a caller that a security module hides, an `RWF_NOAPPEND` looks like an append which another node has overtaken: `fuse_write_flags` sends the descriptor's flags and not the call's. It used to go to the end.
+Now [both fail](../decisions/single-user-mounts.md#a-single-hidden-caller). The price is such a program's shared logs.
 
 ## Test
 
-`a_long_append_by_flag_does_not_overwrite_itself_or_another_nodes_append` and the two named `a_write_that_asks_not_to_append_…`, in `exactness::appends`.
+`a_long_append_by_flag_does_not_overwrite_itself_or_another_nodes_append` and the two named `a_write_that_asks_not_to_append_…`, and `an_untraced_append_fails_only_if_…`, in `exactness::appends`.
 
 ## Cost
 

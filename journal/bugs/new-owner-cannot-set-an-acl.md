@@ -27,7 +27,7 @@ The simulator excepts and counts these, and a `chown` whose caller was killed (`
 `allmend torture --nodes 5 --rate 3000 --duration 3m --seed 11 --races --fine-print --corners --deep-paths --crowd --controllers 2` failed by two such refusals for files, just as the disk stalled.
 The `chown` then waited for only a second. That run now passes, and the wait [has no limit](a-chown-gave-up-in-a-long-stall.md).
 
-To have a file's `chown` wait for every node was built, and undone. One stalled node then held up the `chown` of any file, which [F19](../../docs/promises.md) forbids for files that it never touched, and each node got a message for each file.
+To have a file's `chown` wait for every node was built, and undone. One stalled node then held up the `chown` of any file, which [F19](../../tests/promises/list.md) forbids for files that it never touched, and each node got a message for each file.
 
 ## Test
 

@@ -1,5 +1,7 @@
 # The node's own `syncfs` made `umount` say `EBUSY`
 
+What is said to be left on a node without privileges has ended: [such a node is now refused](../decisions/single-user-mounts.md#then-the-refusal).
+
 ## How it showed
 
 With a file mapped through a second mount, the node's mount was found busy in 12 of 10,199 looks, and in 79 of 9,926 while 4 MiB were being stored to.

@@ -34,4 +34,4 @@ On such an array, a bare PREEMPT by hand in the midst of a drain is taken for a 
 
 ## Since then
 
-`mkfs` [refuses](../decisions/proving-a-fence.md#the-trial) an array that refuses resets. Volumes that exist still mount, so all of the above stays.
+`mkfs` [refuses](../decisions/proving-a-fence.md#the-trial) an array that refuses resets. So does a fresh mount. All of the above stays for running and read-only ones.

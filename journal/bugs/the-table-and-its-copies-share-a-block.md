@@ -1,6 +1,6 @@
 # The table of bad sectors and its copies share a block
 
-**Open.** Found by a tester (a model), with two more bugs around spares. No fix has been tried.
+**The first two are fixed, and the third is open.** Found by a tester (a model).
 
 | How it showed | Cause | A route |
 |---|---|---|
@@ -8,6 +8,23 @@
 | `scrub` and a repair called an outdated first copy sound. Once the table and the second copy were lost too, a node read old bytes. | A change that the first copy cannot take goes only to the second, and a second copy that was overwritten counts as empty. | Have the repair write all three alike. |
 | 6 s of dropped writes to one journal used all 2,048 spares for good, and the node stopped. | Since commits are read back, each that is not there after three tries takes spares. Before that, the node would have confirmed them. | Pause between the tries, and give back a spare whose sector works again. |
 
-## Test
+## Fix
 
-`one_block_does_not_hold_the_table_and_its_copy`, in `crates/fs/tests/fs/table_copy.rs`, is expected to fail. The others have none.
+**The feature `separate-copies`** puts the copies in the last two blocks of the spares, a mebibyte from the table. That costs 16 of 2,048 spares. It can be turned on in use: while it is only announced, nodes keep both pairs of places.
+
+| Other places | Why not |
+|---|---|
+| Fewer partitions, or two more blocks | Only new volumes could have that. |
+| The unused end of the heartbeats' table | A large volume has none. |
+| The stand-ins of moved sectors | Those change only while everybody is fenced, and there are 15. |
+
+**An outdated copy misleads nobody** now that a blank second copy counts as damage, and not as empty. `mkfs` and `features enable` write both. Each change goes to both too.
+To have `scrub` report a copy that is behind was not built: one is for a moment in each change, and after a crash until the replay.
+
+A replay goes by the features that it found at its start. One that spans the whole of `features enable` and takes a spare leaves the new places behind until the next change or recovery.
+
+The first draft failed `a_journal_is_kept_until_the_disk_takes_all_its_blocks`. That spoils all spares, and `spare_area` still counted the copies' blocks among them, so the repair also began to move the copies.
+
+## Tests
+
+The last three in `crates/fs/tests/fs/table_copy.rs`. In `tests/formats`, a volume of `e0fb3075` gets the feature with a spare in use, and then loses the table and both old copies.

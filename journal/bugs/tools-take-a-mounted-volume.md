@@ -28,5 +28,5 @@ A review found that a tool which reaches neither a node nor its heartbeat went o
 Both now refuse while a tenant is unfenced, has its key, and its port does not refuse (`check_all_have_ended`). A machine without power looks just the same, and a volume
 may be too damaged for `fsck` to fence it, so `--assume-dead` is the way out. Test: `a_paused_node_keeps_the_trials_and_mkfs_out_and_a_dead_one_does_not`.
 
-`fsck` still fences such a node, and no fix is possible. It is [promised](../../docs/promises.md) to fence and replay dead nodes after their `--fence-after`. A machine without power and one that is frozen or cut off
+`fsck` still fences such a node, and no fix is possible. It is [promised](../../tests/promises/list.md) to fence and replay dead nodes after their `--fence-after`. A machine without power and one that is frozen or cut off
 give the disk and the network the same silence for any length of time, so whatever fences the first fences the second. Any new mount does the same, and nothing that was confirmed is lost.

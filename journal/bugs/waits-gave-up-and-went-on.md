@@ -71,7 +71,7 @@ Each is a known issue. None can fail, since its change has been made or no call 
 
 | Wait | Why not longer | Where |
 |---|---|---|
-| A second, for a smaller size for the sake of an append's offset | The node's `stat` needs the lock of the truncate that waits for it. No read or seek goes by that size unchecked. | [an old size](append-went-by-an-old-size.md) |
+| A second, for a silent node to lower a size for the sake of an append's offset | It may never run. A live one [is now waited for](a-thread-that-runs-late-undoes-news.md#a-size-that-must-be-lowered). No read or seek goes by that size unchecked. | [an old size](append-went-by-an-old-size.md) |
 | A second, for a sleeping writer before a page is filled, if the node cannot reach the inode | The writer may have left unseen, and be asleep on that page. | [a writer woke](a-writer-woke-and-raised-the-size-unseen.md) |
 | For other nodes to follow a move | Two renames that cross would wait for each other. | [names](../decisions/what-fuse-forces-on-names.md#waits-that-give-up) |
 | 0.2 s, for a caller outside the node's PID namespace | It gives no sign at all. | [a late thread](a-thread-that-runs-late-undoes-news.md) |

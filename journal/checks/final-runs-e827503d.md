@@ -22,7 +22,7 @@ Eight rounds ran at a time, beside the reproducers and two testers, at a load of
 |---|--:|---|
 | The offset after an `O_APPEND` write is not that write's end. | 3,197 | C13 |
 | A change that was under way at a takeover says `EIO`, in a job that is not barred. | 53 | R4 |
-| `EIO` on a node that lives on. This kind is new since `c7713e51`. Those looked at fit a sync after a mapper's death, but the `model` scenes do not record the call, so it is not proven. | 42 | F1, R4, D15 |
+| `EIO` on a node that lives on. This kind is new since `c7713e51`. Those looked at fit a sync after a mapper's death, but the `model` scenes do not record the call, so it is not proven. [A later run does](a-torn-append-and-42-errors.md#eio-on-living-nodes). | 42 | F1, R4, D15 |
 | Another node's fault adds over 0.1 s to a call in a node's own directory. | 38 | F19 |
 | `fchmod` through an old descriptor goes by the old owner on a silent or dead node. | 29 | B9, B10, C10, F2, F3, F5, X3 |
 | A killed job lives on for over a second. | 19 | F7, R1 |

@@ -1,7 +1,7 @@
 # The promises, checked on 19096e4
 
 [`check.py`](../../tests/promises) made 5,533,557 calls on this commit, beside 1,620 faults. Of those calls, 3,263,410 were by the checker as it was on `548bb41`, in 14 rounds with every load and fault on 4 to 8 nodes.
-The rest were by the present one, with every scene. Of the 114 [promises](../../docs/promises.md), **19 are broken, 91 held, and 4 were not checked.**
+The rest were by the present one, with every scene. Of the 114 [promises](../../tests/promises/list.md), **19 are broken, 91 held, and 4 were not checked.**
 On [`e2fdc14`](promise-check-e2fdc14.md) it was 15, 95 and 4.
 
 These runs lost no confirmed data, read no wrong byte, and cost no healthy node its mount. **They show two bugs that the last check did not, and that were no known issue.** Both could then be shown on `e2fdc14` too.

@@ -1,7 +1,7 @@
 # The promises, checked on 4544d186
 
 [`check.py`](../../tests/promises) made 2,608,049 calls beside 1,234 faults, in 60 rounds. Every scene but `confirmed` ran.
-Of the 169 [promises](../../docs/promises.md), **34 are broken, 113 held, and 22 were not checked.**
+Of the 169 [promises](../../tests/promises/list.md), **34 are broken, 113 held, and 22 were not checked.**
 
 - **The two hangs under `--rejoin` did not come again,** in 9 rounds with 156 upgrades. So B7 and R6 now hold. D7 and D11 had been charged with what was probably such a hang: D7 held for a directory's `fsync`, and `sync` was not tried.
 - The other 27 that [`b1045b87`](promise-check-b1045b87.md) broke are still broken. R1 is now charged only with a killed client that lived on.
@@ -28,11 +28,11 @@ It all ran on Linux 7.3, four or five rounds at a time on 4 or 8 cores, which ot
 | 11 | `flock` on a directory excludes nobody on another node. | 4 | [locks on directories](../bugs/locks-on-directories-stay-on-one-node.md) |
 | 12 | An open FIFO that another node has removed cannot be changed. | 4 | [a file removed elsewhere](../bugs/a-path-descriptor-loses-a-file-removed-elsewhere.md) |
 | 13 | A `rename` of one name of a file onto another is refused. | 4 | [two links](../bugs/a-rename-between-two-links-can-be-refused.md) |
-| 14 | A read into a shared mapping says `EIO` after 6 s of waiting. The log says that its pages may be gone. | 1 | [copies](../../docs/semantics.md#copies-into-a-shared-mapping) |
+| 14 | A read into a shared mapping says `EIO` after 6 s of waiting. The log says that its pages may be gone. | 1 | [copies](../../crates/fuse/README.md#copies-into-a-shared-mapping) |
 
 "Times" counts violations, and one call can be two.
 
-**Row 2.** The disk flipped a bit in one read of 500. The file was being overwritten when its nodes died, so its block's sum was probably *unknown*, and such a block is [read unchecked](../../docs/checksums.md#after-a-crash).
+**Row 2.** The disk flipped a bit in one read of 500. The file was being overwritten when its nodes died, so its block's sum was probably *unknown*, and such a block is [read unchecked](../../crates/fs/README.md#after-a-crash).
 The volume was gone by then, so that is not proven. Two things speak for it. A round with ten times the flips and no crashes read no wrong byte.
 And `damage_after_a_crash.py` reads a flipped bit so 5 times in 5, and gets `EIO` 5 times in 5 if the file was closed first. It is now a known issue.
 

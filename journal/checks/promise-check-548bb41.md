@@ -2,7 +2,7 @@
 
 [`check.py`](../../tests/promises) ran 38 rounds on 4 to 8 nodes: **10.9 million calls and 1,434 faults** (334 pauses, 252 kills, 205 clean leaves, 189 cuts between nodes, 108 pauses
 until fenced, 45 power cuts, 216 faults of the disk or its link, 85 failovers), and over 8,000 killed clients. The kills and leaves include those that end each round. Linux 7.3, on a
-machine of 32 cores with a load average of 100 to 320. Of the 114 [promises](../../docs/promises.md), 28 are broken,
+machine of 32 cores with a load average of 100 to 320. Of the 114 [promises](../../tests/promises/list.md), 28 are broken,
 27 held, and 59 were not checked. The same checker passes on ext4. No cause below was read in the source.
 
 ## The bugs

@@ -1,7 +1,7 @@
 # The promises, checked on 6c2263db
 
 [`check.py`](../../tests/promises) made 3,804,473 calls beside 1,498 faults, in the 69 rounds of [the last check](promise-check-da52e03c.md), with the same arguments and seeds.
-Of the 171 [promises](../../docs/promises.md), **36 are broken, 128 held, and 7 were not checked.** Last time 46 were broken.
+Of the 171 [promises](../../tests/promises/list.md), **36 are broken, 128 held, and 7 were not checked.** Last time 46 were broken.
 
 No kind of violation is new. No round lost or damaged confirmed data, and no node panicked. An aimed test still loses synced data, by a read into a mapping.
 

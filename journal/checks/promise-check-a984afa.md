@@ -1,7 +1,7 @@
 # The promises, checked on a984afa
 
 [`check.py`](../../tests/promises) made 7,908,282 calls on this commit, beside 1,184 faults. Of those calls, 5,540,517 were by the checker as it was on `548bb41`, in 15 rounds with every load and fault on 4 to 8 nodes.
-The rest were by the present one, with each of its 26 scenes. Of the 114 [promises](../../docs/promises.md), **25 are broken, 85 held, and 4 were not checked.**
+The rest were by the present one, with each of its 26 scenes. Of the 114 [promises](../../tests/promises/list.md), **25 are broken, 85 held, and 4 were not checked.**
 The checker broke 17, where on [`19096e4`](promise-check-19096e4.md) it broke 19. [Aimed tests](#what-the-aimed-tests-got) of known issues broke the other 8. The last report did not count such tests.
 
 The checker's runs lost no confirmed data, read no wrong byte, and cost no healthy node its mount. **The aimed tests did lose data,** by two known issues: a read into a mapping, and SQLite in WAL mode.

@@ -1,6 +1,6 @@
 # The promises, checked on adf6054
 
-[`check.py`](../../tests/promises) made 1,497,800 calls on this commit: nine rounds with every load and fault, and each scene. Of the 114 [promises](../../docs/promises.md), **15 are broken, 59 held, and 40 were not checked.**
+[`check.py`](../../tests/promises) made 1,497,800 calls on this commit: nine rounds with every load and fault, and each scene. Of the 114 [promises](../../tests/promises/list.md), **15 are broken, 59 held, and 40 were not checked.**
 On [`548bb41`](promise-check-548bb41.md) it was 28, 27 and 59, in seven times as many calls. No confirmed data was lost in any of its runs without a planted bug, and every run of `allmend torture` passed.
 All of it ran on Linux 7.3, on 32 cores with a load average of 65 to 570. **There was no run on an idle machine.**
 

@@ -1,7 +1,7 @@
 # The promises, checked on ae50688
 
 [`check.py`](../../tests/promises) made 1,423,671 calls on this commit, beside 571 faults: one round with every load and fault, and each of its 35 scenes once.
-Of the 136 [promises](../../docs/promises.md), **22 are broken, 107 held, and 7 were not checked.** The checker broke 19, and [an aimed test](#what-the-aimed-tests-got) of a known issue the other 3.
+Of the 136 [promises](../../tests/promises/list.md), **22 are broken, 107 held, and 7 were not checked.** The checker broke 19, and [an aimed test](#what-the-aimed-tests-got) of a known issue the other 3.
 
 The checker's runs lost no confirmed data, read no wrong byte, and cost no healthy node its mount. **One aimed test did lose synced data,** by a read into a mapping during a stall of the disk.
 **One thing is worse than on `4eb8f01`:** a job that is killed in an append of over 256 segments leaves a part of it.
@@ -16,7 +16,7 @@ It all ran on Linux 7.3 with `fs.fuse.max_pages_limit` at 256, within 9 minutes,
 | | | Times | More |
 |--:|---|--:|---|
 | 1 | **New.** An append of over 256 segments leaves only its first requests in the file. | 13 | [appends in pieces](../decisions/appends-in-pieces.md) |
-| 2 | **New.** `check-disk` passes, and `mkfs` formats, an array that refuses a session's name to other addresses. | 10 | [checking a SAN](../../docs/operations.md#checking-a-san) |
+| 2 | **New.** `check-disk` passes, and `mkfs` formats, an array that refuses a session's name to other addresses. | 10 | [checking a SAN](../../docs/install.md#checking-a-san) |
 | 3 | New, and fixed. A `read` that waited at the gate said `EPERM` as its node ended. It came 4 times on earlier builds. | 0 | [the read gate](../decisions/read-gate.md) |
 | 4 | A `link` of a directory into a removed working directory said `EPERM`, where ext4 says `ENOENT`. Both are true. It came once, on `dce8672`, and was not traced. | 0 | |
 | 5 | The offset after an `O_APPEND` write is not that write's end. | 1,534 | [the offset](../bugs/append-went-by-an-old-size.md) |

@@ -1,7 +1,7 @@
 # The promises, checked on ae9e43d
 
 [`check.py`](../../tests/promises) made 2,908,951 calls on this commit, beside 612 faults: five rounds with every load and fault, the scenes, and loads that aim at the latest fixes.
-It made 1,035,362 more on `9698559`, thirteen commits earlier, and 2,213,991 on `2cad9d9`, 23 commits later. Of the 114 [promises](../../docs/promises.md), **15 are broken, 80 held, and 19 were not checked.**
+It made 1,035,362 more on `9698559`, thirteen commits earlier, and 2,213,991 on `2cad9d9`, 23 commits later. Of the 114 [promises](../../tests/promises/list.md), **15 are broken, 80 held, and 19 were not checked.**
 A promise counts as broken if it broke on any of the three. On [`d7d919c`](promise-check-d7d919c.md) it was 16, 78 and 20.
 
 These runs lost no confirmed data, read no wrong byte, gained no right, and cost no healthy node its mount. One [old reproducer](#the-reproducers-of-548bb41) still loses data.

@@ -1,7 +1,7 @@
 # The promises, checked on b1045b87
 
 [`check.py`](../../tests/promises) made 2,848,339 calls beside 1,266 faults. Every scene ran on `a9c54a8e`, in 48 rounds. The 12 main rounds ran again on `b1045b87`, which has one more fix.
-The counts are of both. Of the 157 [promises](../../docs/promises.md), **31 are broken, 111 held, and 15 were not checked.**
+The counts are of both. Of the 157 [promises](../../tests/promises/list.md), **31 are broken, 111 held, and 15 were not checked.**
 
 The 22 that [`ae50688`](promise-check-ae50688.md) broke are all still broken. The other 9 are B7, C4, D7, D11, R1, R3, R4, R6, R8.
 **The two that matter are hangs of a mount with `--rejoin`,** rows 1 and 2. They break B7, R1 and R6. R8 is missed by busy jobs. R3 and R4 are charged with rows 7 and 10, which happen without the flag too, and R4 with row 1. C4, D7 and D11 are explained below.
@@ -30,7 +30,7 @@ It all ran on Linux 7.3, up to ten rounds at a time on 8 or 16 cores of a machin
 | 13 | `flock` on a directory excludes nobody on another node. | 7 | [locks on directories](../bugs/locks-on-directories-stay-on-one-node.md) |
 | 14 | An open FIFO that another node has removed cannot be changed. | 7 | [a file removed elsewhere](../bugs/a-path-descriptor-loses-a-file-removed-elsewhere.md) |
 | 15 | A `rename` of one name of a file onto another is refused. | 7 | [two links](../bugs/a-rename-between-two-links-can-be-refused.md) |
-| 16 | A read into a shared mapping says `EIO` after seconds of faults, since its pages may be gone. The last check did not meet that. The manual allows it for an asynchronous read, which these probably were. | 2 | [copies](../../docs/semantics.md#copies-into-a-shared-mapping) |
+| 16 | A read into a shared mapping says `EIO` after seconds of faults, since its pages may be gone. The last check did not meet that. The manual allows it for an asynchronous read, which these probably were. | 2 | [copies](../../crates/fuse/README.md#copies-into-a-shared-mapping) |
 
 "Times" counts violations, so one hang counts for each client that it held.
 

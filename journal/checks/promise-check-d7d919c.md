@@ -1,7 +1,7 @@
 # The promises, checked on d7d919c
 
 [`check.py`](../../tests/promises) made 981,882 calls on this commit: five rounds with every load and fault, and each scene. It made 1,122,661 in the same runs on `9a8f82d`, fourteen commits earlier,
-616,232 on `9d44005` before that, and 336,567 on the later `27cbab4`. Of the 114 [promises](../../docs/promises.md), **16 are broken, 78 held, and 20 were not checked.**
+616,232 on `9d44005` before that, and 336,567 on the later `27cbab4`. Of the 114 [promises](../../tests/promises/list.md), **16 are broken, 78 held, and 20 were not checked.**
 A promise counts as broken if it broke on any of the four, by a bug that is still open. On [`adf6054`](promise-check-adf6054.md) it was 15, 59 and 40.
 
 No confirmed data was lost, no wrong byte was read, no right was gained, and no healthy node lost its mount. Both runs of `allmend torture` passed.

@@ -1,7 +1,7 @@
 # The promises, checked on da52e03c
 
 [`check.py`](../../tests/promises) made 3,196,920 calls beside 1,437 faults, in 69 rounds: the 60 of [the last check](promise-check-4544d186.md) with the same arguments and seeds, `confirmed`, and eight new scenes.
-Of the 171 [promises](../../docs/promises.md), **46 are broken, 118 held, and 7 were not checked.** D17 and P24 are new to the list.
+Of the 171 [promises](../../tests/promises/list.md), **46 are broken, 118 held, and 7 were not checked.** D17 and P24 are new to the list.
 
 - **Confirmed data was damaged for good, with no error,** by a punch on a disk that garbles reads (row 1). An aimed test also still loses synced data, by a read into a mapping.
 - On a disk that returns what it holds, no round lost confirmed data. No node panicked.

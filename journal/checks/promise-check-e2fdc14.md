@@ -1,7 +1,7 @@
 # The promises, checked on e2fdc14
 
 [`check.py`](../../tests/promises) made 8,552,408 calls on this commit, beside 1,832 faults. Of those calls, 5,491,996 were by the checker as it was on `548bb41`, in 19 rounds with every load and fault on 4 to 8 nodes.
-The rest were by the present one, with every scene, of which ten are new. Of the 114 [promises](../../docs/promises.md), **15 are broken, 95 held, and 4 were not checked.**
+The rest were by the present one, with every scene, of which ten are new. Of the 114 [promises](../../tests/promises/list.md), **15 are broken, 95 held, and 4 were not checked.**
 On [`ae9e43d`](promise-check-ae9e43d.md) it was 15, 80 and 19.
 
 These runs lost no confirmed data, read no wrong byte, and cost no healthy node its mount. One [old reproducer](#the-reproducers-of-548bb41) still loses data, and **aimed tests of the same commit [break promises that held here](#held-with-the-number-of-observations).**

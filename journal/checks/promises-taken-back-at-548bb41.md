@@ -1,6 +1,6 @@
 # Where the documents of `548bb41` took back a promise
 
-Found while [the list of promises](../../docs/promises.md) was drawn up, whose numbers and abbreviations these are.
+Found while [the list of promises](../../tests/promises/list.md) was drawn up, whose numbers and abbreviations these are.
 
 The promise stands. Each row is therefore a bug to mend, or a case that must be made to fail openly, and no check may excuse it.
 

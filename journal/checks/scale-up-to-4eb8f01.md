@@ -1,8 +1,8 @@
 # Runs at scale, up to `4eb8f01`
 
-All are of code that still let the kernel cache names and reads, and was about twice as fast as `4eb8f01`. [docs/scale.md](../../docs/scale.md) has what still holds.
+All are of code that still let the kernel cache names and reads, and was about twice as fast as `4eb8f01`. [docs/scale.md](../../tools/bench/scale.md) has what still holds.
 
-Separate machines, many nodes, much data and age. [bench.md](../../docs/bench.md) defines the workloads and what is counted.
+Separate machines, many nodes, much data and age. [bench.md](../../tools/bench/README.md) defines the workloads and what is counted.
 Each figure is from one run, of 15 s unless it says otherwise. Those from separate machines predate [trails](../decisions/trails.md) and
 [cheaper holders](../decisions/permission-checks.md).
 
@@ -199,7 +199,7 @@ On the disk's machine, and then on each of 16 others with `I` from 0 to 15:
     allmend bench --merge part*.json --svg farm.svg        # on one, with all the records
 
 Flat out is `--threads 8 --warm-up 10s` without `--rate`; 256 nodes are 16 mounts on each. Costs are differences of
-`getfattr --only-values -n user.allmend.stats MOUNT`. Announce faults as [bench.md](../../docs/bench.md#faults) says, and keep the disk on a real
+`getfattr --only-values -n user.allmend.stats MOUNT`. Announce faults as [bench.md](../../tools/bench/README.md#faults) says, and keep the disk on a real
 file system to cut its power. On one machine:
 
     allmend measure --nodes 8 -- -w many --scale 100 --rate 8000 -d 15s --warm-up 30s     # 42 GB; see --dir

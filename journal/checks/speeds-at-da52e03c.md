@@ -122,7 +122,7 @@ The slowest job of `start` took 1,693 / 1,888 / 1,643 ms, and the second 801 / 8
 
 The scrub added 0.4, 0.9 and 0.8 ms to the p99, within its aim of 1, and up to 1.2 ms to that of mutations. In its 8 s it checked 9,000 files and read 260 MiB, far below its limit, and raised no alarm.
 
-| Two nodes die, A | p99, ms | of mutations | Longest, ms | for untouched files | [Excused](../../docs/bench.md#what-is-checked) |
+| Two nodes die, A | p99, ms | of mutations | Longest, ms | for untouched files | [Excused](../../tools/bench/README.md#what-is-checked) |
 |---|---|---|---|---|---|
 | Killed | 11.5 / 10.9 / 10.5 | 20 / 18 / 16 | 663 / 675 / 678 | 57 / 83 / 99 | 5 / 5 / 5 |
 | Stopped | 13.6 / 14.6 / 18.7 | 1,376 / 1,278 / 1,507 | 3,161 / 3,148 / 3,135 | 69 / 102 / 93 | 5 / 5 / 5 |
@@ -216,3 +216,23 @@ One run each, on a quiet host. `farm` made 76,207 a second, tuned 87,229, withou
 ## Not run
 
 `--warm`, partitions, power cuts, a scrub beside dying nodes, and a FUSE daemon that does nothing.
+
+## One mount's reads and writes, as the manual gave them
+
+One mount of two, on 32 idle cores under Linux 6.18, with the stand-in disk in memory. Each figure is the median of [three runs](speeds-at-da52e03c.md#one-mounts-bytes-in-b), which can differ by a third or more.
+The reads were direct ones, which now take `O_DIRECT`. "0.5 ms" is with `allmend disk serve --fault latency_us=500`.
+
+| | Allmend | 0.5 ms | `4eb8f01` | 0.5 ms | MooseFS |
+|---|--:|--:|--:|--:|--:|
+| Reading again, 4 KiB at random, 1 and 8 threads, 1000/s | 42 and 220 | 32 and 200 | 6.1 and 25 | 1.4 and 8.1 | 660 and 5,200 |
+| The same, 64 KiB | 18 and 120 | 17 and 100 | 4.7 and 12 | 1.2 and 6.1 | 110 and 670 |
+| A cold file in reads of 4 and 64 KiB, MiB/s | 130 and 590 | 110 and 430 | 24 and 270 | 5.0 and 75 | 500 and 510 |
+| One and eight cold files, 1 MiB | 1,400 and 4,100 | 1,200 and 3,500 | 900 and 1,100 | 540 and 910 | 520 and 2,300 |
+| A new file in writes of 4 and 64 KiB | 100 and 410 | 94 and 390 | 120 and 390 | 88 and 280 | 50 and 390 |
+| One and eight new files, 1 MiB | 1,300 and 2,200 | 970 and 1,800 | 800 and 1,000 | 550 and 710 | 390 and 2,400 |
+| A lookup beside eight streams, p99, ms | 6.3 | 5.9 | 24 | 11 | 3.8 |
+
+Each call is a round trip to the node, about 25 µs on that machine, so small calls are slow whatever is cached. Use large ones, or a mapping.
+MooseFS reads again from the page cache, and so missed every write that the other mount had just made.
+
+In single runs of earlier code, `cp` of 1 GiB made 1,700 MiB/s, and `dd bs=1M conv=notrunc,fsync` 1,900 into a preallocated file and 2,200 over a written one. With 0.5 ms each made 1,400 to 1,500.

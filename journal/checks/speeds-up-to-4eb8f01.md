@@ -2,7 +2,7 @@
 
 Every series that was measured, newest first. "Present" and "last" mean the day on which a section was written. [docs/performance.md](../../docs/performance.md) has the current figures.
 
-All figures come from `allmend bench`. [bench.md](../../docs/bench.md) defines the workloads and what is counted, and [scale.md](../../docs/scale.md) has many nodes,
+All figures come from `allmend bench`. [bench.md](../../tools/bench/README.md) defines the workloads and what is counted, and [scale.md](../../tools/bench/scale.md) has many nodes,
 much data and separate machines. Unless it says otherwise: 64 nodes, 200 TB, 32 virtual cores, the disk in memory, and every promise on.
 
 ## What the fixes cost

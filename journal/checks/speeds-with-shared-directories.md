@@ -54,7 +54,7 @@ A quarter of the operations of `renames` are renames. MooseFS gave 62 / 58 / 68 
 | Two stopped, `--rejoin` | A, B, B | 13.8 / 14.8 / 15.9 | 20 / 23 / 25 | 481 / 475 / 506 | 75 / 205 / 57 |
 
 - With `--rejoin`, **the aim of 500 ms is missed in two runs of six, and that of 50 ms for untouched files in all.** The waits of 1 to 2 s after a kill are gone, but they had been seen on a busier host.
-- Each of the four runs with a fault and without `--rejoin` had five answers [excused](../../docs/bench.md#what-is-checked), as changes that died with their node before they were durable. With it there were none.
+- Each of the four runs with a fault and without `--rejoin` had five answers [excused](../../tools/bench/README.md#what-is-checked), as changes that died with their node before they were durable. With it there were none.
 - [The wait of 0.4 to 0.5 s](../bugs/a-made-name-was-waited-out-as-absent.md) came in none of the 11 runs of `farm` without a fault. It had come in 3 of 14.
 
 ## Tasks

@@ -27,7 +27,7 @@ The record on `38eab440` had 613,286 calls and 9,046 shell jobs, under 420 rando
 Of the 322 promises, 55 held, 15 held in part, 14 broke and 238 were not reached. An earlier record, of `c7713e51` itself, had 171 that held, 14 that broke and 137 that it did not reach.
 
 The record on `f300ff80` had 1.04 million calls under 441 faults, and lost no confirmed data. 60 promises held, 20 held in part, 8 broke and 234 were not reached.
-One of its twelve runs, with nodes of both releases, had a torn append on an old node and 14 sizes or reads in mid-record. Killed jobs lingered for up to 9.7 s during faults. Neither is traced.
+One of its twelve runs, with nodes of both releases, had a torn append on an old node and 14 sizes or reads in mid-record. Killed jobs lingered for up to 9.7 s during faults. The second is not traced, and [the first has a likely cause](a-torn-append-and-42-errors.md).
 `scripts/test-under-systemd` passed on `f300ff80`, with a package made by hand.
 
 The record on `bc043f5e` had 826,341 calls under 194 faults, and lost no confirmed data. With the project's own scenes it reached 126 promises, of which 105 held and 21 broke.
@@ -73,9 +73,9 @@ Two testers read the older tests that changed after `bc043f5e`. They found them 
 
 - The test of LMDB accepts a survivor that waits. The wait has a test of its own, in which the node dies before the commit and not after it.
 - `publishing_a_frame…` allows one more read for each commit, which is its reading back.
-- The gateway's `set_id` and `new_links` make only links that are still allowed. `its_owner_can` is expected to fail for the others, but its file is not made through NFS.
-- A step of `pause_until_fenced` is played again without a proof that the disk had hung up.
-- The journal's rig had lost all features. It now lacks only `table-copy`, which had no further reader.
+- The gateway's `set_id` and `new_links` make only links that are still allowed. `its_owner_can` is expected to fail for the others. Its file was not made through NFS, and now is.
+- A step of `pause_until_fenced` was played again without a proof that the disk had hung up. It now needs the disk's count of lost answers to have risen.
+- The journal's rig had lost all features. It has them all again. With `table-copy` a replay reads that table first, so the test of a journal that reads differently every time begins its flips after that, and then tries the table too.
 
 ## Not tried
 

@@ -77,8 +77,8 @@ Of 30,000 from 12000000, on the nodes of `4438d1de`, 17 failed. Of 10,000 from 1
 | 12004061 and 13 more | A rename said `ENOTEMPTY`. | [Caused by a fix, and fixed](../bugs/a-rename-to-its-own-name-said-enotempty.md). |
 | 12001218 | An asynchronous read found an old end on a paused and fenced node. | It sent no request. The real node holds such a read up (`tests/coherence/silent_kernel.rs`), and the model does not. |
 | 12014080 | A load got `SIGBUS` 3 µs after a read had seen the longer file. | The extender's node had died. [Known, and open](../bugs/killed-extension-is-announced-late.md). |
-| 12012919; later 12006829 | A rename between like names said `ESTALE`. | The first was sent back twice, first before its own request. The second was not traced. Open. |
-| Later 12009313 | A walk said a false `EACCES`, after the disk had been away for 2.3 s. | The kernel had forgotten a directory, made its inode anew, and discarded the attributes of both the lookup and the check. So it presumably judged by a blank mode. Open. |
+| 12012919; later 12006829 | A rename between like names said `ESTALE`. | The first was sent back twice, first before its own request. The second was not traced. [Two later seeds like them](../bugs/a-renames-source-was-taken-for-its-target.md#two-more-ways-to-be-sent-back-twice) were, and are fixed. |
+| Later 12009313 | A walk said a false `EACCES`, after the disk had been away for 2.3 s. | The kernel had forgotten a directory, made its inode anew, and discarded the attributes of both the lookup and the check. So it presumably judged by a blank mode. [Fixed](../bugs/the-watchdog-left-a-new-inode-blank.md). |
 
 ## Older failures that have no explanation
 

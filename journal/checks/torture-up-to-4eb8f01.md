@@ -110,7 +110,7 @@ Plain `allmend torture` runs five nodes for two minutes. It needs root, `ip` and
 
 ## What `torture` checks
 
-The figures count observations. *Order* is explained under [the method](../../docs/reliability.md#the-method).
+The figures count observations. *Order* is explained under [the method](../../tools/torture/README.md).
 
 | Promise | Check | The hour | Full and growing | After the mend |
 |---|---|--:|--:|--:|

@@ -82,3 +82,48 @@ No job lost anything in silence, no mount hung, and no upgrade failed a job. **T
 In the pair that shared its cores, the new build has more changes in doubt. It also has creates and renames that skip their lookup. A guess, not checked: that lookup used to wait for a silent owner before anything was begun.
 
 What is left is a change under way, which fails since nobody knows whether it landed. To get under 1%, a successor must find out, from the end of its predecessor's journal and from the owner's receipts, and carry out again what did not. [It now does](../bugs/a-change-under-way-failed-its-job.md), by another route.
+
+## Once busy nodes are fenced early
+
+64 nodes at 40,000 operations a second on 32 quiet cores, before and after [that change](early-fences.md#busy-nodes), in turn. Each cell has the longest wait in ms, and then that for untouched files. No answer was wrong.
+
+| | first run | second | third |
+|---|--:|--:|--:|
+| stopped, before | 10,040; 10,040 | 3,550; 276 | 3,280; 327 |
+| stopped, after | 5,680; 5,680 | **505**; 191 | **497**; 197 |
+| killed, before | 955; 285 | 790; 368 | 926; 335 |
+| killed, after | 5,220; 5,220 | **588**; 267 | **598**; 396 |
+
+In the first runs the host withheld 17 to 31 core-seconds. `farm` takes no advisory lock, so it met no retained file. A loss of power, a cut and a full volume were not measured at this size.
+
+**The 0.7 s after a kill was the lease.** A busy node had stated 500 ms along with its patience. Now every recovery ends 430 to 450 ms after the last heartbeat, of which the fence and the replay are 12 to 60 ms.
+
+**The seconds near saturation are a backlog.** In the bad runs the dead were recovered as fast as in the others, what they had cached waited 0.6 to 0.7 s, and it was untouched files that waited 5 s. The machine carries 51,000 to 66,000 a second at best.
+A jammed directory is the guess, and was not traced.
+
+**The rest is the moving of lock tables.** A throwaway build logged each view, and each slow lock, call, takeover and stall of a thread, on 12 nodes at 1,500 a second with a development build and four shared cores.
+
+- Each change of members moves every partition that has the node among its three keepers, all at once. Such a takeover took 30 to 75 ms, and no lock of its partition is granted meanwhile.
+- A death causes that twice, at the suspicion and when the successor joins. After a pause of 2 s, untouched files waited up to 196 ms at the return, and up to 144 ms at the death. I had looked only at the death.
+- After a kill the successor joins 10 ms after its predecessor has gone. So that second wave meets the calls that have piled up, which most likely is why a kill costs 90 ms more than a pause.
+- I had guessed that a successor's thread stalls while it keeps locks. The longest stall seen in that second was 27 ms.
+- With five times as many partitions for each node, the waves were longer. A small cluster on a volume of 256 slots is like that.
+
+Nothing was built for this. The thing to try is that the old keepers go on granting until a newcomer has its table, so that a join stops no partition.
+
+### An overloaded disk
+
+Eight nodes at 800 a second, with `--disk-cap`, two of them stopped. The load is more than either disk carries.
+
+| Commands a second | Suspected after | Fence | Slot lock | Replay | Gone after |
+|--:|--:|--:|--:|--:|--:|
+| 1,200, at the first fault | 0.3 s | 0.9 s | 0.2 s | 0.8 s | 2.8 s |
+| 1,200, 8 s later | 1.4 s | 3.9 s | 1.1 s | 2.0 s | 9.3 s |
+| 600 | 1.4 to 2.2 s | | | | not within the pause of 3 s |
+
+**So heartbeats and fences are not prompt on a full disk.** They overtake bulk data only in their own node's queue, and then wait at the array behind every other node's. A recovery is a dozen or more commands in a row, and silence is counted only while the guardian's own heartbeats succeed.
+No healthy node was fenced. The cure is for nodes to keep the array's queue short, by sending less when their heartbeats are late. That was not built, and a full link was not tried.
+
+### A nearly full volume
+
+The waits of over 2 s did not show with 16 nodes at 1,500 a second and no fault. At 95% full the longest was 60 ms on 200 TB, and 22 ms on 40 GB. They remain untraced at 64 nodes.

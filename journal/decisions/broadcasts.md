@@ -46,3 +46,26 @@ The last is the one to build. It needs the directory of a file's birth in its in
 
 Above 128 members, a connection without a message for 30 to 40 s is closed, unless the two watch each other. The other end does not call again if it too has found the link idle. That needs no new frame: the link's numbering outlives its connections.
 In the test a node goes from 139 connections to at most 8. Smaller clusters keep theirs, since a first message would pay a handshake. A busy node still reaches most others as keepers, so this bounds nothing under load.
+
+## A sweep's question
+
+Each sweep asked every member [which removed files it holds](../bugs/a-path-descriptor-loses-a-file-removed-elsewhere.md). In `farm` that was 0.24 messages an operation on 64 nodes, and 3.8 of 10.2 on 128 slow ones. It also connected every pair.
+
+| Option | Verdict |
+|---|---|
+| Sweep more rarely | The pause is 10 ms a member already, and 2 s at most. The messages still grow with the square of the nodes. |
+| Ask only those who have had the lock | Nobody remembers them, for the reasons given for a `chown`. |
+| One node gathers, and asks all every 2 s | A call that needs room waits for the sweep that is under way, and so for up to 2 s. |
+| **One node gathers, and asks at once, but at most ten times a second** | Chosen (`fs/src/held/asking.rs`). A node hears ten questions a second however many there are. A sweep of 1,024 files or more gets a round of its own. |
+
+The gatherer sends to one *relay* for each 32 members, since every list has to reach every node. A report names those who have not answered, so a silent node counts as before.
+A sweep that gets no report tries the next member, and then asks for itself. That is also what happens while the first members are of an earlier release. Up to eight members ask each other.
+
+On 40 real nodes, 100 operations of `farm --scale 0.1` had 46.2 such questions and now have 10.7, each with its answer (one run each, at 3,500 and 3,000 operations a second).
+The ten rounds a second cost the same at any rate: [on 64 nodes at 60,000](cold-reads.md#on-64-nodes) the questions fell from 11.5 to 1.2. More nodes were not run.
+
+A sweep now waits up to 0.1 s longer on a busy cluster. A gatherer that is slow but not silent costs 6 s, once. What still grows is the bytes: each node reads the id of every shared file that is removed anywhere.
+
+**A file that nobody else can know** is asked about nowhere, and gets no grace. For a while a node's own lookup counted as showing a file to others, so that almost none was such a file.
+The first mend counted only an owner's answers to other nodes, and passed the tests. But the mistake had been covering a case: another node reads the directory under its own lock, gives its kernel a placeholder, and its request for the file's lock is still on its way.
+So a lookup now counts unless the directory has never had an owner, and has not left this node since the file's birth.

@@ -2,7 +2,7 @@
 
 **Problem.** With one bit of a frame flipped on the disk, `read` gave the wrong bytes and `fsck` called the volume clean. A sum inside the block would miss
 a lost or misplaced write, so it must lie in the metadata. Then data and sum cannot be written together, and a false `EIO` after a crash costs a night's renders.
-[docs/checksums.md](../../docs/checksums.md) says what was built.
+[docs/checksums.md](../../crates/fs/README.md#checksums-of-data) says what was built.
 
 ## The roofline
 

@@ -62,6 +62,23 @@ So 250 ms costs 3% of the rate, and takes 250 ms off every death. No lease lapse
 - **A healthy node was fenced while it mounted,** when 256 processes started on three cores. It logged nothing for 1.8 s, most likely because its thread was in the kernel. Lateness gives no warning of the first such stall, so a node now says beforehand that it is going to mount.
 - **Then a node that was paused just after it had mounted got 3 s,** since its last heartbeat still asked for them. It now sends another at once. The test for that found that a heartbeat off the grid could be announced up to 50 ms late.
 
+## Busy nodes
+
+For a while [only idle nodes asked for this](../bugs/an-early-fence-cost-jobs.md), so two silent nodes of a working farm cost the others 3.2 s. Now that locks are retained and changes have receipts, busy ones ask too.
+The feature `retained-locks` stands for both, since a node that knows it also leaves receipts.
+
+A busy node is the likeliest to stall, and its lateness gives no warning of the first stall. From outside it looks like one that is stopped. So the guardian asks its watchdog, which has the highest priority and wakes when the lease ends,
+just as the suspicion begins. If that says that the node lives and is not stopped, the node gets the usual 3 s. The question runs beside the node's own last third, so it delays no fence.
+
+| Other ways | Why not |
+|---|---|
+| Fence early only if the machine takes no connection, or the watchdog says "stopped". | Safer still, but a frozen container, or a stop of all the mount's processes, would cost 3 s. |
+| A second thread writes the heartbeats. | A hung node would then never be fenced. |
+
+Six nodes under `farm`, where ten times one node's thread got no processor for a second. Without the question, six were suspected and all six fenced. With it, nine were suspected and none was fenced. [after-a-fault](after-a-fault.md#once-busy-nodes-are-fenced-early) has the waits at 64 nodes.
+
+The price: a node whose thread hangs costs 3 s, where an idle one cost 0.5 s. And a machine that gives even the watchdog no processor for 0.1 s still loses its node, though no job.
+
 ## Not built
 
 - Fencing early only if somebody waits. It would spare idle farms a fence, but every kind of wait would have to say so, and at 40,000 operations a second somebody always does.

@@ -17,7 +17,29 @@ An older node would ignore the flags on the disk, which is why they take a featu
 One rule is stricter than ext4's. There, a descriptor from before `chattr +a` can still overwrite. Here it cannot, because FUSE also lets `F_SETFL` clear `O_APPEND`, and the two cannot be told apart.
 FUSE does not ask before `mmap`, so a store to a protected file is refused when it is written back. Stores from before `chattr` are collected first.
 
+## Why only Linux can end it
+
+`access` with `W_OK` succeeds on an immutable file, where ext4 says `EPERM`. The `open` that follows is refused. That is the only false answer: `access` ignores `+a` on ext4 too,
+and `statx` leaves both flags out of `stx_attributes_mask`, which means "not known". [The terms](what-counts-as-outside.md) say what counts. This holds for 6.1, 6.12 and 7.3.
+
+**The path.** `do_faccessat` calls `inode_permission`, which refuses by `S_IMMUTABLE`. Nothing in FUSE sets that: not `fuse_fileattr_set`, and no field of a reply. With `default_permissions`, `fuse_permission` then
+sends at most a `GETATTR` and a request for the ACL. Neither says which right is wanted.
+
+| Lever | Why it fails |
+|---|---|
+| Mount without `default_permissions`, so that `ACCESS` is sent | `POSIX_ACL` implies it. Without both, the kernel [allows calls unchecked](../bugs/kernel-allows-without-asking.md), which grants rights. |
+| Show a mode or an ACL without the right to write | `stat` or `getfacl` would be wrong instead, and root would still pass. |
+| Fail the `GETATTR` | It is the same for a read and for `stat` (term 1). |
+| Give such a file no timeout, and look at the system call of each `GETATTR` | That would work for a regular file, and only term 5 excludes it. For a directory it takes the caller's path too, to tell the end of a walk from a step. |
+| Refuse `chattr +i` | That withdraws a protection which works (term 1), and stored files keep the flag. |
+
+**The smallest change** is a flag in `fuse_attr`, from which `fuse_change_attributes_common` sets `S_IMMUTABLE`.
+
+**NFS** asks the server (`nfs_do_access`). Neither it nor **CephFS** has `chattr`.
+
 ## Overlays
+
+This was [undone later](no-upper-layers.md).
 
 An upper layer with `d_revalidate` must have `RENAME_WHITEOUT`. That is one more inode in the rename's transaction. No owner is asked for it: the directories are fetched, since one node uses an upper layer.
 My first version forgot to take the new inode's lock by birth, and its own node then read the block from the disk, where it was not yet. The test caught that.

@@ -44,6 +44,8 @@ Requests for an operation of `farm --warm`, at 625 operations a second on each o
 | A timeout in the reply that makes an inode | 4.45 | 0.47 | 1.30 | 1.31 |
 | Absent names | 4.42 | 0.46 | 1.29 | 1.31 |
 
+The timeout in a lookup's reply [was taken out again](../bugs/a-thread-that-runs-late-undoes-news.md#a-timeout-that-starts-late), since it can start after the lease.
+
 The last two rules are for other loads. Without warming, on 8 nodes flat out, they took `farm` from 4.93 to 4.43, nearly all of it by the first reply. A miss that is repeated within a lease costs no request where it cost one, but `farm` seldom repeats one.
 A busier node renews its gates for more operations at once: flat out, 4 nodes made 3.87.
 

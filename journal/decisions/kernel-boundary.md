@@ -27,7 +27,7 @@ under two names and has nothing to decide. That alone ended the double winners.
 | Lines in `crates/fuse` (5,316 before) | 4,109, with none of the bugs of mappings and sizes mended | 4,748 with them mended, and about 400 more in `fs` |
 
 Exactness decided it, though neither is clean. The first design's faults are races that give a wrong verdict on any file. The second's are fixed, can be listed
-([semantics](../../docs/semantics.md#what-fuse-cannot-give)), and pass no file's data to anybody. The nine round trips would also have ruled out
+([semantics](../../crates/fuse/README.md#what-fuse-cannot-give)), and pass no file's data to anybody. The nine round trips would also have ruled out
 [directory owners](directory-owners.md).
 
 **A wrong guess:** that a request for every last component would cost speed, as [permission-checks](permission-checks.md) had assumed. That held only for a

@@ -28,7 +28,7 @@ Written down beforehand, to be checked against the run:
 ## The plan
 
 The smallest that shows a trend is three sizes. With four nodes to a machine of four cores, that is 16, 32 and 64 machines, and one more for the disk.
-`scripts/hosts` has each step, and [docs/scale.md](../../docs/scale.md#method) the commands. At each size: flat out, and then at 625 a second for each node, with one machine's power cut in the middle.
+`scripts/hosts` has each step, and [docs/scale.md](../../tools/bench/scale.md#method) the commands. At each size: flat out, and then at 625 a second for each node, with one machine's power cut in the middle.
 
 A second question has come up since, which the 64 machines can answer with 16 nodes each: **is the [collapse of 1,024 cold nodes](crowds.md#a-fourth-loop) the cluster's own, or only that of 32 crowded cores?**
 
@@ -125,3 +125,26 @@ When all left at once, 317 nodes of the first run were suspected 2,912 times bec
 | The hottest directory's owner, at 200,000 and a full core | That directory, at 40,000. No node ever used half a core. It waits for round trips. |
 | The keepers of the top directories | Not seen up to 256 nodes. At 1,024 the disk hid it. |
 | The disk's cores | It never used over 1.5. |
+
+## After early fences
+
+**The question,** written before the run. Busy nodes are now fenced after 0.35 s of silence, and each block is fetched once. Does a full link get healthy nodes fenced now, and does the rate grow up to that link's limit?
+One machine cannot say, since it has no link to fill. The smallest cluster that filled it before had 32 machines.
+
+**The runs.** A release build of `d114a975`, with `--rejoin`, flat out and from cold, once each. The hosts had 4 cores, and the disk's machine 8. These machines were far slower than the earlier ones: their hosts withheld 16 to 26 cores, up to 3.3 of them the disk's.
+So the rates compare only with each other.
+
+| Code | Machines | Nodes | Operations/s | p99 | Longest wait | To the disk and back: median, worst host |
+|---|--:|--:|--:|--:|--:|---|
+| `e0fb3075` | 16 | 64 | 16,300 | 0.39 s | 1.7 s | 4, 45 ms |
+| `d114a975` | 16 | 64 | 14,600 | 0.36 s | 4.7 s | 8, 62 ms |
+| `d114a975` | 32 | 256 | 5,800 | 2.7 s | 59 s | 23, 198 ms |
+
+In the second run the disk's machine lost 2.2 cores to its host, against 0.1 in the first, so that pair decides nothing.
+
+**Both answers are bad.** The rate falls from 64 to 256 nodes. And nine healthy nodes were fenced, some of them twice. Eight were on one machine, after 1.0 to 3.0 s of silence, and the ninth after 0.55 s. Why they were silent was not traced.
+The earlier runs of 256 nodes had fenced nobody, so early fences may have made this worse. No run here compared the two.
+
+All processes of one machine were stopped 20 s into that run. Its eight nodes were recovered after 7.2 s of silence. 19 calls counted as hung. No answer was wrong, no call failed, and `fsck` was clean.
+
+Not run: 1,024 nodes, a real loss of power, and warm caches. The cluster took 24 core-hours.

@@ -1,5 +1,7 @@
 # No `read` uses the page cache, on any kernel
 
+[A later decision](cached-reads.md) has replaced this one, but for mounts with `--writable-mappings`.
+
 **Problem.** Before Linux 6.6, as on RHEL 9, a descriptor that bypasses the page cache cannot be mapped shared, so OpenVDB and `numpy.memmap` fail.
 The mode is fixed at `open`, where nobody knows that a mapping will follow. The page cache would also read again at the speed of tmpfs.
 

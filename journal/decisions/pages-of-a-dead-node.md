@@ -26,7 +26,7 @@ On a quiet machine 4 GiB took 0.79 s. The paused node's drop is probably slower 
 ## The design
 
 The node states a time in its heartbeat, and pins each file in the lock table. The view lists it as *lingering* until its watchdog says that the pages are gone, or that time is over.
-[docs/recovery.md](../../docs/recovery.md#what-a-silent-nodes-kernel-still-shows) has the steps. Each part was chosen over these, none of which was built:
+[docs/recovery.md](../../crates/fuse/README.md#what-a-silent-nodes-kernel-still-shows) has the steps. Each part was chosen over these, none of which was built:
 
 | In place of | Why not |
 |---|---|
@@ -56,6 +56,28 @@ To open and map 55,000 cold files of one page took 49 s where it had taken 18 s.
 - The time is an assumption. A machine that is frozen with its watchdog, or whose watchdog has been killed, keeps its pages for longer.
 - A paused node's dirty pages, and those that are being read, stay. Its watchdog then never says that the pages are gone, and the others go on after the stated time.
 - A job that keeps more than 18 GiB in use reads them again and again.
+
+## Why only a power switch can end it
+
+This is for a machine that is frozen whole, or whose watchdog is stopped or killed along with its node. [The terms](what-counts-as-outside.md) are those of the other proofs.
+
+1. A load through an entry that is in the page table runs no code of the kernel's. If the page is cached and has no entry, `filemap_map_pages` or `filemap_fault` makes one. Neither sends a request, heeds a timeout or asks fanotify.
+   FUSE has both in `fuse_file_vm_ops`, and a direct descriptor's private mapping has them from `generic_file_mmap`. That is so in Linux 6.1 and 7.3.
+2. So the entries and the pages must have been taken away, as by `invalidate_inode_pages2_range`. Only code that runs on that machine can do that.
+3. None runs there during the freeze. When it wakes, a job's thread goes on at its next instruction, on its own processor, while the watchdog has yet to get its timer's interrupt. No priority puts a process on every processor first.
+4. The other nodes cannot tell a frozen machine from one without power, which never comes back. So they change the file in the end, and the load shows old bytes.
+
+| Lever | Why not |
+|---|---|
+| Others wait until the watchdog speaks | Without end, after each loss of power: term 2. |
+| Others fail their changes to such a file | For ever, for the same reason, and for every file of which the machine may have had a page. |
+| Refuse mappings | A private mapping cannot be refused: `fuse_file_mmap` asks nobody. To fail every fill ends every program and library on the volume: term 1. |
+| [Freeze the jobs](freezing-the-jobs.md), or a kernel that drops pages at a deadline | Either acts only after the machine has woken, and so races the load. |
+| The machine's hardware watchdog | It is a power switch, for the whole machine. A virtual machine's stands still with it. |
+
+What ends it is to cut the machine's power, or destroy the virtual machine, before its node is recovered.
+
+NFS maps cached pages by `filemap_map_pages` too, and checks them at `open` and `mmap`, so they can be old at any time. CephFS asks for its capability in each fault (`ceph_filemap_fault`), but a page that is mapped takes no fault.
 
 ## Test
 

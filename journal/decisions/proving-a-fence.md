@@ -50,4 +50,33 @@ The stand-in disk is known to wait, so a fence there sends what it did before.
 
 It adds about 8 ms to `mkfs` on the stand-in disk: medians of five were 32 and 39 ms. `check-disk` takes 0.11 s there. A first version had every `mkfs` warn of the connections that its own trial had ended.
 
-It cannot find an array that binds a name to an address, or one that gives old keys back. No trial from one machine can find the first: to every login from one address it answers just as a fit array does.
+It cannot find an array that gives old keys back.
+
+## At a mount
+
+Only `mkfs` judged the disk, so a volume that was copied to an unfit array mounted there, as did one whose array was changed. The whole trial cannot be repeated at each mount: a reset makes every node log in again, and nodes mount every few minutes.
+
+| Need | How a mount learns of it without disturbing anybody |
+|---|---|
+| Reservations, cache, LIO's settings | The disk's own description, before the node writes anything. |
+| Resets | REPORT SUPPORTED TASK MANAGEMENT FUNCTIONS. A disk that lacks that, as LIO does, is reset by a node that finds itself alone. |
+| PREEMPT AND ABORT | A session without a registration sends one. A conflict means that the command exists. The list of operation codes was not used, since a wrong "no" there would lock a farm out. |
+| A login that ends a session | A further session, the *decoy*, is ended. It takes no registration. |
+
+A read-only mount goes on with an alert, though its node writes heartbeats and replays journals: there is no other way to copy the files off. At first only the mount helper refused to make it writable, and `mount -i` passed that by.
+So the node itself says `EROFS` (`fuse/src/calls/dispatch/read_only.rs`), and its successors learn that from the tables. They could not work it out: they repeat no trial, and must let a mount go on that was writable before.
+A successor only reads the description, beside its work, so a takeover takes no longer.
+
+## Two addresses
+
+To every login from one address, an array that ties names to addresses answers just as a fit one does.
+
+| Option | Verdict |
+|---|---|
+| `mkfs` demands a second address | Most machines have one, and the first command would fail for everybody. |
+| Pick another address of the machine unasked | It may belong to a network that the array rightly refuses. Done only on the loopback network. |
+| Record on the volume that the trial has passed | It takes a flag, and a copy of the volume would carry the record to another array. |
+| **A new mount has a member on another machine end its decoy** | Chosen (`cluster/src/admin/mount_trials.rs`). It tries just what a fence of this node will need, with this node's own name if that was given. `check-disk` takes `--also-from`. |
+
+It comes after the join, so that of two nodes that mount at once, one sees the other. Up to three members are asked, for a second each. If none can try, as when all are dead or of an older release, the mount goes on:
+to refuse would keep a farm from coming back. So the first machine's given name is tried only at its next mount.

@@ -28,6 +28,8 @@ before it died hung for as long as the gate was kept. The watchdog now fails tho
 So the gate stays shut only until the sizes are raised. That is enough to end the choice: seeks are now waited for without a limit, and reads wait with them.
 It stays shut for good only where the sizes cannot be raised, as after `umount -f`. There `EPERM` takes the place of a wrong answer.
 
+A `copy_file_range` that waits at the gate [has read the size already](../bugs/a-false-end-between-two-nodes.md). So the reads that are waiting fail with `EPERM` after all, if the sizes were raised only after other nodes could have gone on.
+
 Two wrong errors were found later, both for reads that wait at the gate when their node ends:
 
 - `EPERM`, if the node died while the kernel was opening the file of an event for it. A node now takes no event until it has a lease.
@@ -46,7 +48,7 @@ The caller's processor time, on two mounts of one release build, of which one ha
 
 So a read costs about 0.1 µs more. That is little beside a request, but will show once reads are served from the page cache. What the marks add to an `open` is lost in the difference between the two nodes.
 
-Each node takes one of root's 128 fanotify groups, and does without the gate if none is left. The group is replaced where it would [break a write lease](../bugs/the-gate-breaks-a-write-lease.md).
+Each node takes one of root's 128 fanotify groups, and does without the gate if none is left: only a setting of the whole machine gives more, and a mount may need none. For any other reason, a fresh mount without a gate or a watchdog is refused. It used to go on with a line in the log. The group is replaced where it would [break a write lease](../bugs/the-gate-breaks-a-write-lease.md).
 
 ## Test
 

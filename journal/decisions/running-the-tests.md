@@ -49,3 +49,20 @@ Idle priority has its price. Beside other work, a simulation that needs 20 s too
 | `lto = "off"` for the tests | That crate builds in 40 s, not 54 s. But the simulator's `one_seed_gives_one_trace` takes 8.5 s, not 5.2 s (some commits apart). So 15 min less of building would cost about as much in running, and nodes would starve sooner. |
 | No line tables | 49 s, not 57 s. A failure that happens once is worth the lines in its backtrace. |
 | Optimised builds of `cargo-nextest` and `cargo-deb` | They run for seconds. Unoptimised, they take 6 min and 1 min of processor time to build. A ready `cargo-nextest` is preferred to either. |
+
+## A load that grows with the project
+
+The test of `git` commits the project's own sources. It once ran out of its 60 s, with five threads waiting for each core, when every other long test took two or three times as long as usual.
+One command did three clones and all rounds of pushes: 9 and 11 s on a busy machine. The clones grow with every commit, so they now have a command of their own. The load is the same.
+
+## Tests that had won a race
+
+- In a rolling reload, an appender read the shared log to its end while the others went on appending. Since a read waits for the newest size, it never got there. All appenders now stop first. `cat` [did not end either](../bugs/cat-never-caught-up.md).
+- The test of a disk that is put back counted on `flock` to wait for a heartbeat. It now waits for three itself.
+- The example farm's 16 frames were once all done before its eight upgrades, so no node was cut off, and its test said so. The last eight frames now wait for the upgrades.
+- Two tests closed the last descriptor of a detached mount, and then cleared its node's failpoint. Once the node had left before that. They now keep the mount until the end.
+
+## Idle priority does not reach the host
+
+The real nodes ran beside the simulations, models and lints, which had idle priority. But a virtual machine's host withheld up to a third of all cores while they were all busy, and took that from nodes as well.
+In two such runs, with other work on the machine too, `fsx` and the takeover of 150,000 inodes ran out of their time. The tests of real nodes now begin when those steps have ended. No test's limit or load has changed.

@@ -3,7 +3,7 @@
 ## The problem
 
 One thread made every copy and digest of a mount, and one iSCSI connection carried everything. Eight streams got 1 GiB/s, and a lookup beside them waited 18 ms.
-[docs/architecture.md](../../docs/architecture.md#threads-for-bytes) says what was built.
+[docs/architecture.md](../../crates/fuse/README.md#threads-for-bytes) says what was built.
 
 Unless a figure says otherwise, it is from an idle virtual machine with 32 cores and Linux 6.18. The load has one mount read frames of 32 MiB that another has written, write
 such frames, or read random tiles of 32 cached textures; every byte is checked. The disk is the stand-in, in memory. Runs of one setting differ by up to 30%.

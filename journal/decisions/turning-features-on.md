@@ -31,6 +31,15 @@ A death after the first write keeps older releases out, though the command never
 An older node that joins between the check and the announcement is a member of a volume that it cannot recover others on. The command finds it at its second check, names it and activates nothing.
 The announcement is not taken back, since a node treats a flag that has gone as damage. The window is one reading of the slots long.
 
+## Requiring the features of 0.2.0
+
+Without them a dead node's mappings could show old bytes, and new files had no checksums. So a fresh, writable mount refuses such a volume, and names the command. That lists only what is lacking, since `all` would also shut 0.2.0 out.
+
+The plan was to delete what a node does without them. Most of it has to stay. A running mount must outlive a reload and a takeover on such a volume, and a read-only node and `features enable` itself join it. None of these may write what its flags do not announce.
+What went is every path that took a missing flag for a member that does not speak protocol 10: the old notice of a new owner, and the gates on the clerk, on questions to keepers and on the holders of a moved directory.
+On the side of data, four conditions stay for such a running mount: no sums are made, none is filled in, writes are read back, and no block is retired.
+To have a successor enable them by itself was rejected: that cannot be undone, and nobody has asked for it.
+
 ## Tests
 
 `crates/fs/tests/fs/features.rs` kills or delays a node at each of ten steps. `tests/recovery/upgrades.rs` uses a real build of `4eb8f01`.

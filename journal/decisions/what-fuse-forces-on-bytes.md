@@ -53,7 +53,7 @@ It is true that `generic_setlease` sends no request. But it goes by the inode's 
 In a probe, a local writer made `F_SETLEASE` say `EAGAIN`, and a local open for writing sent the lease's holder `SIGIO`. So a node could repeat every other node's open on its own mount.
 
 It cannot know which files have a lease, so every `open` would have to ask, and wait for, each node that has the file open. A library is open on all of them, and a silent node would stop every start of a renderer.
-Not built, and [to refuse all leases](../bugs/running-program-is-guarded-on-one-node.md#why-there-is-no-fix-for-leases) breaks `execve`. The other half of that issue, a program that is started while it is open for writing, is fixed.
+Not built, and [to refuse all leases](../bugs/running-program-is-guarded-on-one-node.md#why-there-is-no-fix-for-leases) fails calls that are right. The other half of that issue, a program that is started while it is open for writing, is fixed.
 
 NFS 3 and CephFS have `simple_nosetlease`. `nfs4_add_lease` grants a lease only under a delegation.
 

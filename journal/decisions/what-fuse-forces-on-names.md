@@ -89,7 +89,7 @@ These arguments are from reading, and have had no second reader. They let a node
 | `ESTALE` in an overlay | A walk takes its dentry before it sends anything. It can sleep through any number of renames, and its request does not say which inode it has. |
 | `ESTALE` for a handle on a dead mount | Any process can be killed. With none left, the kernel answers. |
 | `ESTALE` for a handle whose id a deleted file has | There are fewer ids than files, and a silent machine may keep any inode. It asks nobody. |
-| A refused lookup detaches mounts | The kernel keeps the dentry only for its own inode, which would let the caller pass, or for a false `ENOMEM` or `EINTR`. |
+| A refused lookup detaches mounts | The kernel keeps the dentry only for its own inode, which would let the caller pass, or for a false `ENOMEM` or `EINTR`. That was no reason: [he may pass](../bugs/refused-calls-do-harm.md#fix). |
 
 Three are choices, and have no such argument. A check that cannot give the kernel a new mode fails after 30 tries, where it could hang. The kernel keeps a directory's ACL, with the race that a local disk has, where each step of each walk could ask.
 And a sweep passes over a live node that takes 5 s to answer.

@@ -1,7 +1,7 @@
 # Where the kernel does not ask, and what the node does about it
 
 In each case the kernel acts without a request, and no reply or notification can stop it. This is the mechanism behind each, with its limits as they were when this was written.
-[docs/semantics.md](../../docs/semantics.md#what-fuse-cannot-give) says what programs see.
+[docs/semantics.md](../../crates/fuse/README.md#what-fuse-cannot-give) says what programs see.
 
 1. **The kernel checks a directory's permissions by a `GETATTR`** (`fuse_permission`), which looks like a `stat`. If several nodes are changing the directory, the node looks at the caller's stack in `/proc`, and lets a mere check pass without them.
    That takes `CAP_SYS_ADMIN` on the host. Any other node lets only `open` for reading, `access`, `readlink`, `chdir` and `execve` pass, and only if it may trace their caller. A `statx` with `AT_STATX_DONT_SYNC` shows whatever times the kernel has.

@@ -26,11 +26,39 @@ But a pin makes its page dirty, so a write-back comes before every such drop. Th
 | What to do | Write the changed bytes | Not built. They could undo a later write of the same bytes as the page had before. |
 | | **Record a loss in the file** | Chosen. It is reported as a store that found no space is. |
 
+## Kernels whose `splice` copies
+
+On Debian's 6.12.124 and 7.3.11, `fuse_splice_read` copies if the descriptor has `FOPEN_DIRECT_IO`, as all of the node's own had. That direct read waited for the write-back that was waiting for it.
+So the first `msync` of each page took the 3 s after which the node gives up, no page had a witness, and a lost copy was confirmed.
+
+| Option | Outcome |
+|---|---|
+| Probe, and take no witnesses there | Mends the 3 s, and leaves the loss silent. |
+| Map the page, and `vmsplice` it | Not built. It needs the same cached descriptor, since mapping a direct one drops all pages. |
+| **Answer that one open without `FOPEN_DIRECT_IO`** | Chosen. In an emulated guest of 6.12, an `msync` went from 3.1 s to 0.03 s. The node marks it by `O_DSYNC`, which fanotify passes on, and which means nothing to a reader. |
+
+The tests are `exactness::pins` and `an_msync_does_not_wait_for_the_look_at_its_page`, in a guest.
+
+## What the mount says
+
+With `--writable-mappings` a node logs what [the probe](guests-and-probes.md#probes) has found. It can report a lost copy if `splice` holds the page, and a drop waits for a write-back. Debian's 6.12 lacks the second, and no kernel at hand the first.
+
+On 6.12, `a_lost_read_fails_the_close_of_a_reader_that_has_the_lock` failed once, and then passed 26 times. Probably the page's first write-back came just before the drop. `a_mount_says_truly_whether_its_kernel_lets_it_report_a_lost_read` forces that order. It demands the error if the log has promised it, and otherwise that the page really goes under its write-back.
+Where the log admits the gap, the other tests in `exactness::pins` sync their page first, so that it has a witness.
+
+A wrong guess was that to hold back the node's own `syncfs` would fix the order. The first version of that test demanded a silent loss on 6.12, and in its third run the loss was reported. Probably the kernel had written the page back by itself.
+
+| To close that gap | Outcome |
+|---|---|
+| Record a loss if a write-back finds its page gone | Not built. Plain stores beside another `mmap` would get `EIO`, as those of SQLite's WAL are. |
+| Take the witness at the fill | Not built. Pages that are only read would use up the room, and a gap stays between the reply and the `splice`. |
+| Wait for write-backs before a drop | Not built. The kernel's own drop in `fuse_file_mmap` sends no request. |
+
 ## What is left
 
 - The bytes are not saved, and the mapping shows the old ones.
 - A copy goes unnoticed if copies are aimed at [over 256 MiB](../bugs/large-and-asynchronous-copies-lost-their-witnesses.md), or outlasts the file's last mapper. So does one that the look misses, if it outlasts 32 MiB of later write-backs or [an upgrade](../bugs/a-copy-was-lost-across-an-upgrade.md), and one into a page that the node could not reach in 3 s.
-- Before Linux 6.16 a page can go before its write-back has arrived, and then has no witness. No such kernel was tried.
+- Before Linux 6.16 a page can go before its first write-back has arrived, and then has no witness. [The mount says so](#what-the-mount-says).
 
 ## Cost
 

@@ -6,27 +6,37 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use super::{ROUNDS, open_cached, read_at, read_write};
-use crate::common::{Farm, contents};
+use crate::common::{Farm, contents, open_direct, wait_until};
 
 #[test]
 fn sizes_stay_current_while_a_truncate_on_the_same_node_is_waiting() {
     let farm = Farm::new(2);
     fs::write(farm.path(0, "file"), contents(0, 3000)).unwrap();
-    let (reader, writer) = (open_cached(&farm, 1, "file"), read_write(&farm.path(0, "file")));
-    let truncater = read_write(&farm.path(1, "file"));
+    let (reader, writer) = (open_cached(&farm, 1, "file"), &read_write(&farm.path(0, "file")));
+    let (truncater, direct) =
+        (read_write(&farm.path(1, "file")), open_direct(&farm.path(1, "file")).unwrap());
     farm.node(1).set_failpoints("fuse.setattr.begin hold");
-    let seen = std::thread::scope(|scope| {
+    let read = |file| read_at(file, 0, 1 << 16).len() as u64;
+    let (seen, last_read) = std::thread::scope(|scope| {
         scope.spawn(|| truncater.set_len(1).unwrap());
         farm.node(1).wait_for_failpoint("fuse.setattr.begin");
-        let seen = [9000, 20_000, 5000].map(|len| {
-            writer.set_len(len).unwrap();
-            let stats = [reader.metadata().unwrap().len(), reader.metadata().unwrap().len()];
-            (stats, read_at(&reader, 0, 1 << 16).len() as u64)
+        let seen = [(9000, &reader), (20_000, &reader), (5000, &direct)].map(|(len, file)| {
+            let resize = scope.spawn(move || writer.set_len(len).unwrap());
+            match len {
+                // A cut returns only after the truncate that is held.
+                5000 => wait_until("the cut", || writer.metadata().unwrap().len() == len),
+                _ => resize.join().unwrap(),
+            }
+            ([reader.metadata().unwrap().len(), reader.metadata().unwrap().len()], read(file))
         });
+        // The kernel takes no smaller size meanwhile, so a cached read waits. Any other call gives up on that after 10 s.
+        let last_read = scope.spawn(|| read(&reader));
+        std::thread::sleep(std::time::Duration::from_secs(13));
         farm.node(1).set_failpoints("");
-        seen
+        (seen, last_read.join().unwrap())
     });
     assert_eq!(seen, [([9000; 2], 9000), ([20_000; 2], 20_000), ([5000; 2], 5000)]);
+    assert!([5000, 1].contains(&last_read), "{last_read} bytes were read");
     assert_eq!(reader.metadata().unwrap().len(), 1);
 }
 

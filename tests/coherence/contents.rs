@@ -8,7 +8,7 @@ use super::{ROUNDS, open_cached, put_back_times, race, read_at, read_cached, rea
 use crate::common::{Farm, Mapping, Setup, contents};
 
 /// Runs `test` with all of this kernel's help, and with only what Linux 5.14 offers.
-fn on_every_kernel(nodes: usize, test: impl Fn(&Farm)) {
+pub fn on_every_kernel(nodes: usize, test: impl Fn(&Farm)) {
     for mount_options in [vec![], vec!["--oldest-kernel"]] {
         let farm = Farm::with(nodes, Setup { mount_options, ..Setup::default() });
         test(&farm);

@@ -24,6 +24,11 @@ fn expect_end(job: Process) {
     assert!(job.wait().success(), "{}", job.log());
 }
 
+fn await_call(job: &Process, number: libc::c_long) {
+    let call = || fs::read_to_string(format!("/proc/{}/syscall", job.pid())).unwrap();
+    wait_until("it to sleep", || call().starts_with(&format!("{number} ")));
+}
+
 fn farm_with_locks(nodes: usize) -> Farm {
     let farm = Farm::with_writable_mappings(nodes);
     farm.shell("head -c 12288 /dev/zero > 0/locks; ln 0/locks 0/alias");
@@ -38,11 +43,24 @@ fn a_waiter_is_woken_from_another_node_and_through_another_name() {
     let farm = farm_with_locks(2);
     for poster in ["1/locks", "0/alias"] {
         let waiter = start(&farm, "0/locks", "assert c.sem_wait(semaphore) == 0");
-        let call = || fs::read_to_string(format!("/proc/{}/syscall", waiter.pid())).unwrap();
-        wait_until("it to sleep", || call().starts_with(&format!("{} ", libc::SYS_futex)));
+        await_call(&waiter, libc::SYS_futex);
         expect_end(start(&farm, poster, "c.sem_post(semaphore)"));
         expect_end(waiter);
     }
+    farm.finish();
+}
+
+#[test]
+fn so_is_one_with_a_timeout_that_has_been_suspended() {
+    let farm = farm_with_locks(2);
+    let script = "assert c.sem_timedwait(semaphore, (ctypes.c_long * 2)(int(time.time()) + 3600)) == 0";
+    let waiter = start(&farm, "0/locks", script);
+    await_call(&waiter, libc::SYS_futex);
+    waiter.pause();
+    waiter.resume();
+    await_call(&waiter, libc::SYS_restart_syscall);
+    expect_end(start(&farm, "1/locks", "c.sem_post(semaphore)"));
+    expect_end(waiter);
     farm.finish();
 }
 

@@ -30,7 +30,7 @@ fn cache(node: &Node, call: impl Fn()) {
     });
 }
 
-fn cache_path(node: &Node, path: &str) {
+pub(super) fn cache_path(node: &Node, path: &str) {
     cache(node, || _ = node.path(path).metadata());
 }
 
@@ -185,7 +185,7 @@ fn a_quiet_directory_is_closed_at_once_by_a_mode_or_an_acl_from_elsewhere() {
     let (node, mut round) = (farm.node(1), 0);
     let changes: [fn(&Path); 2] =
         [|dir| fs::set_permissions(dir, Permissions::from_mode(0o700)).unwrap(), shut_out_stranger];
-    for change in changes {
+    for (change, is_acl) in changes.into_iter().zip([false, true]) {
         // On a busy machine the timeout may have run out before the change.
         wait_until("a long timeout to be ended", || {
             round += 1;
@@ -197,7 +197,12 @@ fn a_quiet_directory_is_closed_at_once_by_a_mode_or_an_acl_from_elsewhere() {
             change(&farm.path(0, round.to_string()));
             assert_eq!(enter().unwrap_err().raw_os_error(), Some(libc::EACCES));
             farm.shell(&format!("setfacl -b 0/{round}; chmod 755 0/{round}"));
-            cache(&node, || enter().unwrap());
+            // A directory that has lost an ACL is asked about in each check.
+            if is_acl {
+                enter().unwrap();
+            } else {
+                cache(&node, || enter().unwrap());
+            }
             node.counter("/fuse/timeouts_ended") > ended
         });
     }

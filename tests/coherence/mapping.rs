@@ -141,9 +141,12 @@ fn a_forced_unmount_that_may_have_lost_stores_is_no_clean_leave() {
     let farm = Farm::with_writable_mappings(1);
     let node = farm.node(0);
     fs::write(node.path("file"), "old").unwrap();
-    let mapping = Mapping::new(&read_write(&node.path("file")), 3, true);
+    let file = read_write(&node.path("file"));
+    let mapping = Mapping::new(&file, 3, true);
     mapping.set(0, b'n');
-    assert_eq!(rustix::mount::unmount(node.root(), rustix::mount::UnmountFlags::FORCE), Err(Errno::BUSY));
+    // The call ends the connection first, and the node may detach the mount before it goes on.
+    let outcome = rustix::mount::unmount(node.root(), rustix::mount::UnmountFlags::FORCE);
+    assert!(matches!(outcome, Err(Errno::BUSY | Errno::INVAL)), "{outcome:?}");
     assert_eq!(node.wait().code(), Some(1));
     node.wait_for_log("stores to mapped files");
     farm.finish();
@@ -156,7 +159,8 @@ fn nor_is_a_forced_unmount_under_a_paused_node() {
         let farm = Farm::with_writable_mappings(1);
         let node = farm.node(0);
         fs::write(node.path("file"), "old").unwrap();
-        let mapping = Mapping::new(&read_write(&node.path("file")), 3, true);
+        let file = read_write(&node.path("file"));
+        let mapping = Mapping::new(&file, 3, true);
         mapping.set(0, b'n');
         node.pause();
         assert_eq!(rustix::mount::unmount(node.root(), rustix::mount::UnmountFlags::FORCE), Err(Errno::BUSY));
@@ -222,7 +226,8 @@ fn a_store_becomes_durable_by_itself() {
     fs::write(node.path("file"), "old").unwrap();
     let mapping = Mapping::new(&read_write(&node.path("file")), 3, true);
     let writes = || node.counter("/fuse/calls/write");
-    // Each round is over before the next begins. The kernel by itself would take half a minute for each.
+    // Each round is over before the next begins. The kernel by itself would then take half a minute for each.
+    node.lift_dirty_limit();
     let began = std::time::Instant::now();
     for _ in 0..3 {
         let before = writes();

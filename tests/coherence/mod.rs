@@ -4,7 +4,9 @@
 //! that the others would notice if the kernel were not made to forget.
 
 mod attributes;
+mod cached_reads;
 mod contents;
+mod forced_unmount;
 mod futexes;
 mod gates;
 mod linking;
@@ -12,6 +14,7 @@ mod mapping;
 mod mapping_modes;
 mod moving;
 mod names;
+mod programs;
 mod publishing;
 mod removing;
 mod renaming;
@@ -48,7 +51,15 @@ fn open_cached(farm: &Farm, node: usize, name: &str) -> File {
     file
 }
 
-/// Reads through the page cache, as `sendfile` does and `read` does not.
+/// The error of a page that a dead mount cannot fill. Debian's 7.3, which fills pages through iomap, passes none on
+/// (`fuse_read_folio`).
+fn error_of_a_dead_fill() -> rustix::io::Errno {
+    let uses_iomap = || std::fs::read_to_string("/proc/kallsyms").unwrap().contains(" fuse_iomap_read");
+    let hides_it = std::env::var_os("ALLMEND_TEST_GUEST").is_some() && uses_iomap();
+    if hides_it { rustix::io::Errno::IO } else { rustix::io::Errno::NOTCONN }
+}
+
+/// Reads through the page cache, as `sendfile` does without asking the node.
 fn read_cached(file: &File, offset: usize, len: usize) -> Vec<u8> {
     let copy = File::from(memfd_create("copy", MemfdFlags::CLOEXEC).unwrap());
     read_at(&copy, 0, sendfile(&copy, file, Some(&mut (offset as u64)), len).unwrap())

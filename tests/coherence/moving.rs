@@ -2,24 +2,19 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::process::Command;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::sync::mpsc;
+use std::sync::{OnceLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use crate::common::{Farm, in_parallel, wait_until, waits_for_lock};
+use crate::common::{Farm, in_parallel, path_of, wait_until, waits_for_lock};
 use allmend_env::known_bug;
 use rustix::fs::{self as sys, AtFlags, CWD, Mode, OFlags, RenameFlags};
 use rustix::io::Errno;
 use rustix::mount::{UnmountFlags, mount_bind, unmount};
-
-fn path_of(open: &File) -> PathBuf {
-    fs::read_link(format!("/proc/self/fd/{}", open.as_raw_fd())).unwrap()
-}
 
 fn parent_of(open: &File) -> u64 {
     sys::statat(open, "..", AtFlags::empty()).unwrap().st_ino
@@ -44,6 +39,32 @@ fn expect_move(farm: &Farm, dir: &File, path: &str, change: impl FnOnce()) {
 
 fn rename(farm: &Farm, from: &str, to: &str) {
     fs::rename(farm.path(0, from), farm.path(0, to)).unwrap();
+}
+
+/// Has node 0 wait for no other when it moves a directory, nor for the turn, as if they had been taken for silent.
+pub fn pass_over_others(farm: &Farm) {
+    farm.node(0).set_failpoints("fs.move.waiting skip");
+}
+
+/// Starts to move `old/dir` to `new/dir`, while a failpoint keeps node 1 from following for this long. Returns what `look` gives
+/// once the rename has returned, which must be after that.
+fn move_while_held<T: Send>(
+    farm: &Farm,
+    held: Duration,
+    meanwhile: impl FnOnce(),
+    look: impl FnOnce() -> T + Send,
+) -> T {
+    let (was_early, seen) = thread::scope(|scope| {
+        let mover = scope.spawn(|| (rename(farm, "old/dir", "new/dir"), look()).1);
+        let began = Instant::now();
+        wait_until("its end", || mover.is_finished() || began.elapsed() > held);
+        meanwhile();
+        let was_early = mover.is_finished();
+        farm.node(1).set_failpoints("");
+        (was_early, mover.join().unwrap())
+    });
+    assert!(!was_early, "the rename has returned before the node had followed");
+    seen
 }
 
 #[test]
@@ -100,17 +121,6 @@ fn both_directories_have_their_paths_when_an_exchange_returns() {
 }
 
 #[test]
-fn a_node_that_has_only_hidden_a_directory_does_not_confirm_its_move() {
-    let farm = Farm::new(2);
-    farm.shell("cd 0; mkdir -p old/dir new");
-    let dir = enter(&farm, "old/dir");
-    farm.node(1).set_failpoints("fuse.follow.begin sleep:300");
-    expect_move(&farm, &dir, "new/dir", || rename(&farm, "old/dir", "new/dir"));
-    drop(dir);
-    farm.finish();
-}
-
-#[test]
 fn a_directory_can_be_moved_into_one_that_another_node_has_taken_out_of_it() {
     let farm = Farm::new(2);
     farm.shell("mkdir -p 0/outer/inner");
@@ -122,40 +132,55 @@ fn a_directory_can_be_moved_into_one_that_another_node_has_taken_out_of_it() {
 }
 
 #[test]
-fn a_slow_node_shows_no_path_rather_than_the_old_one_until_it_has_followed() {
+fn a_rename_waits_for_a_live_node_however_late_that_hears_of_it() {
     let farm = Farm::new(2);
     farm.shell("cd 0; mkdir -p old/dir new");
-    let dir = enter(&farm, "old/dir");
-    farm.node(1).set_failpoints("fuse.follow.begin hold");
-    rename(&farm, "old/dir", "new/dir");
-    farm.node(1).wait_for_failpoint("fuse.follow.begin");
-    assert_ne!(path_of(&dir), farm.path(1, "old/dir"), "the old path is another job's by now");
-    farm.node(1).set_failpoints("");
-    wait_until("the kernel to follow", || path_of(&dir) == farm.path(1, "new/dir"));
+    let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
+    node.set_failpoints("fs.moved.begin hold");
+    let held = || node.wait_for_failpoint("fs.moved.begin");
+    let seen = move_while_held(&farm, Duration::from_secs(6), held, || path_of(&dir));
+    assert_eq!(seen, node.path("new/dir"));
     drop(dir);
     farm.finish();
 }
 
 #[test]
-fn no_old_path_shows_in_or_below_a_moved_directory_whose_old_parent_stays_locked() {
+fn a_rename_waits_for_a_call_that_keeps_the_old_parent_locked_and_then_every_path_below_is_new() {
     let farm = Farm::new(2);
-    farm.shell("cd 0; mkdir -p old/dir/{one,two/deep} new");
+    farm.shell("cd 0; mkdir -p old/dir/{one,two/deep,late} new");
     let below = ["dir", "dir/one", "dir/two/deep"];
-    let dirs = below.map(|path| enter(&farm, &format!("old/{path}")));
-    farm.node(1).set_failpoints("fuse.make.begin hold");
+    let (node, dirs) = (farm.node(1), below.map(|path| enter(&farm, &format!("old/{path}"))));
+    node.set_failpoints("fuse.make.begin hold");
+    let late = OnceLock::new();
     let seen = thread::scope(|scope| {
-        // This keeps the old parent locked, so that no notification can drop the moved directory's own dentry either.
-        scope.spawn(|| fs::create_dir(farm.path(1, "old/other")).unwrap());
-        farm.node(1).wait_for_failpoint("fuse.make.begin");
-        rename(&farm, "old/dir", "new/dir");
-        let seen = dirs.each_ref().map(path_of);
-        farm.node(1).set_failpoints("");
-        seen
+        scope.spawn(|| fs::create_dir(node.path("old/other")).unwrap());
+        node.wait_for_failpoint("fuse.make.begin");
+        let work_on = || {
+            _ = late.set(File::from(sys::openat(&dirs[0], "late", OFlags::PATH, Mode::empty()).unwrap()));
+            assert_eq!(sys::mkdirat(&dirs[0], "one", Mode::RWXU), Err(Errno::EXIST));
+        };
+        let look = || (dirs.each_ref().map(path_of), late.get().map(path_of));
+        move_while_held(&farm, Duration::from_secs(4), work_on, look)
     });
-    assert_eq!(seen, below.map(|path| farm.path(1, format!("old/{path} (deleted)"))));
-    let paths = below.map(|path| farm.path(1, format!("new/{path}")));
-    wait_until("the kernel to follow", || dirs.each_ref().map(path_of) == paths);
-    drop(dirs);
+    assert_eq!(seen, (below.map(|path| node.path(format!("new/{path}"))), Some(node.path("new/dir/late"))));
+    drop((dirs, late));
+    farm.finish();
+}
+
+#[test]
+fn a_rename_that_waits_for_a_node_lets_its_caller_be_killed() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir new");
+    let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
+    node.set_failpoints("fs.moved.begin hold");
+    let mut mover =
+        Command::new("mv").args(["old/dir", "new/dir"].map(|it| farm.path(0, it))).spawn().unwrap();
+    node.wait_for_failpoint("fs.moved.begin");
+    mover.kill().unwrap();
+    wait_until("it to end", || mover.try_wait().unwrap().is_some());
+    node.set_failpoints("");
+    wait_until("the kernel to follow", || path_of(&dir) == node.path("new/dir"));
+    drop(dir);
     farm.finish();
 }
 
@@ -231,6 +256,7 @@ fn a_rename_waits_for_a_node_that_is_slow_to_hear_or_to_follow() {
 #[test]
 fn whoever_enters_a_directory_before_its_node_has_followed_has_its_path_too() {
     let farm = Farm::new(2);
+    pass_over_others(&farm);
     farm.shell("cd 0; mkdir -p old/dir/inner new");
     let early = enter(&farm, "old/dir");
     farm.node(1).set_failpoints("fs.moved.begin hold");
@@ -249,9 +275,8 @@ fn a_directory_has_a_path_at_every_moment_of_its_move() {
     let farm = Farm::new(2);
     farm.shell("cd 0; mkdir -p even/dir odd");
     let (dir, paths) = (enter(&farm, "even/dir"), ["even/dir", "odd/dir"]);
-    let hidden = || farm.node(1).counter("/fuse/directories_hidden");
     for round in 0..40 {
-        let (before, [from, to]) = (hidden(), [round, round + 1].map(|it| paths[it % 2]));
+        let [from, to] = [round, round + 1].map(|it| paths[it % 2]);
         let mut seen = BTreeSet::new();
         thread::scope(|scope| {
             let mover = scope.spawn(|| expect_move(&farm, &dir, to, || rename(&farm, from, to)));
@@ -259,9 +284,8 @@ fn a_directory_has_a_path_at_every_moment_of_its_move() {
                 seen.insert(path_of(&dir));
             }
         });
-        // Only a node that is too slow may give the path up.
         seen.retain(|path| !paths.map(|it| farm.path(1, it)).contains(path));
-        assert!(seen.is_empty() || hidden() > before, "{seen:?}");
+        assert!(seen.is_empty(), "{seen:?}");
     }
     drop(dir);
     farm.finish();
@@ -270,6 +294,7 @@ fn a_directory_has_a_path_at_every_moment_of_its_move() {
 #[test]
 fn a_look_at_the_old_name_costs_a_directory_its_path_neither_before_nor_after_it_is_followed() {
     let farm = Farm::new(2);
+    pass_over_others(&farm);
     farm.shell("cd 0; mkdir -p old/dir new");
     let (node, old, dir) = (farm.node(1), enter(&farm, "old"), enter(&farm, "old/dir"));
     let look = || assert_eq!(sys::statat(&old, "dir", AtFlags::empty()).err(), Some(Errno::NOENT));
@@ -314,6 +339,7 @@ fn a_directory_is_followed_although_its_mover_dies_before_it_has_told_anybody() 
 #[test]
 fn whoever_enters_a_directory_while_it_is_moved_is_too_late_or_has_the_new_parent() {
     let farm = Farm::new(2);
+    pass_over_others(&farm);
     farm.shell("cd 0; mkdir -p old/dir new");
     let (node, old) = (farm.node(1), enter(&farm, "old"));
     node.set_failpoints("fuse.lookup.found hold");
@@ -333,8 +359,63 @@ fn whoever_enters_a_directory_while_it_is_moved_is_too_late_or_has_the_new_paren
 }
 
 #[test]
+fn nor_does_he_get_an_old_path_if_its_mover_knows_nothing_of_his_node() {
+    let farm = Farm::new(2);
+    // In any other parent, the loss of that one's lock could have the name found again anyway.
+    farm.shell("mkdir 0/dir");
+    let (node, top) = (farm.node(1), enter(&farm, ""));
+    // His node has read the name and has yet to get the directory's lock, and will not find the move by itself.
+    node.set_failpoints("fs.lookup.before_attributes hold\nfuse.catch_up.begin hold");
+    let entered = thread::scope(|scope| {
+        let entering = scope.spawn(|| sys::openat(&top, "dir", OFlags::PATH, Mode::empty()));
+        node.wait_for_failpoint("fs.lookup.before_attributes");
+        rename(&farm, "dir", "other");
+        node.set_failpoints("fuse.catch_up.begin hold");
+        entering.join().unwrap()
+    });
+    assert_eq!(entered.map(|dir| path_of(&dir.into())), Err(Errno::NOENT));
+    node.set_failpoints("");
+    drop(top);
+    farm.finish();
+}
+
+#[test]
+fn nor_if_one_directory_after_another_leaves_the_name_during_his_lookup() {
+    let farm = Farm::new(2);
+    farm.shell("mkdir 0/dir");
+    let (node, top) = (farm.node(1), enter(&farm, ""));
+    let times_at = |step| node.log().matches(&format!("failpoint {step}")).count();
+    let steps = ["fs.lookup.before_attributes", "fuse.lookup.listed"];
+    let hold = |step| node.set_failpoints(&format!("{step} hold\nfuse.catch_up.begin hold"));
+    hold(steps[0]);
+    let entered = thread::scope(|scope| {
+        let entering = scope.spawn(|| sys::openat(&top, "dir", OFlags::PATH, Mode::empty()));
+        for turn in 1..=6 {
+            wait_until("the name to be read", || times_at(steps[0]) >= turn || entering.is_finished());
+            farm.shell(&format!("cd 0; mv dir gone{turn}; mkdir dir"));
+            hold(steps[1]);
+            wait_until("the listing", || times_at(steps[1]) >= turn || entering.is_finished());
+            hold(steps[0]);
+        }
+        node.set_failpoints("fuse.catch_up.begin hold");
+        File::from(entering.join().unwrap().unwrap())
+    });
+    let shown = path_of(&entered);
+    node.set_failpoints("");
+    let there = farm.path(0, shown.file_name().unwrap());
+    assert_eq!(
+        entered.metadata().unwrap().ino(),
+        fs::metadata(there).unwrap().ino(),
+        "it is not at {shown:?}"
+    );
+    drop((top, entered));
+    farm.finish();
+}
+
+#[test]
 fn a_directory_is_followed_although_its_new_parent_is_moved_while_the_node_looks_for_that() {
     let farm = Farm::new(2);
+    pass_over_others(&farm);
     farm.shell("cd 0; mkdir -p old/dir first/new second");
     let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
     // The mover's further questions are held too, since each would start another try.
@@ -357,13 +438,13 @@ fn nodes_that_move_each_others_directories_at_once_all_follow() {
     let open = |node| [0, 1, 2].map(|dir| File::open(farm.path(node, format!("even/{dir}"))).unwrap());
     let dirs = [0, 1, 2].map(open);
     in_parallel(3, |node| {
-        let path = |round: usize| farm.path(node, format!("{}/{node}", ["even", "odd"][round % 2]));
-        (0..=ROUNDS).for_each(|round| fs::rename(path(round), path(round + 1)).unwrap());
+        let name = |round: usize| format!("{}/{node}", ["even", "odd"][round % 2]);
+        for round in 0..=ROUNDS {
+            fs::rename(farm.path(node, name(round)), farm.path(node, name(round + 1))).unwrap();
+            let paths = [0, 1, 2].map(|other| farm.path(other, name(round + 1)));
+            assert_eq!(dirs.each_ref().map(|dirs| path_of(&dirs[node])), paths);
+        }
     });
-    for (node, dirs) in dirs.iter().enumerate() {
-        let paths = [0, 1, 2].map(|dir| farm.path(node, format!("odd/{dir}")));
-        wait_until("the kernel to follow", || dirs.each_ref().map(path_of) == paths);
-    }
     drop(dirs);
     farm.finish();
 }
@@ -401,6 +482,7 @@ fn kill_in_a_walk(before: impl FnOnce(String)) {
 #[test]
 fn a_directory_has_its_new_parent_when_the_move_returns_however_slow_its_node_is() {
     let farm = Farm::new(2);
+    pass_over_others(&farm);
     farm.shell("cd 0; mkdir -p old/dir new");
     let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
     // It never hears of the move, and is slow once it has found out.
@@ -442,8 +524,32 @@ fn a_subdirectory_has_no_path_outside_the_mounted_subtree_and_has_it_again_insid
 }
 
 #[test]
+fn nor_has_one_that_is_entered_while_it_is_outside_though_jobs_can_use_it() {
+    let farm = Farm::new(1);
+    farm.shell("cd 0; mkdir -p show/dir/below/deep show/other");
+    farm.spawn(1, |command| _ = command.args(["--subdir", "/show"])).wait_until_mounted();
+    let dir = enter(&farm, "dir");
+    rename(&farm, "show/dir", "dir");
+    sys::mkdirat(&dir, "below/made", Mode::RWXU).unwrap();
+    sys::openat(&dir, "below/made/frame", OFlags::CREATE, Mode::RWXU).unwrap();
+    let names = ["below", "below/deep", "below/made"];
+    let entered =
+        names.map(|name| File::from(sys::openat(&dir, name, OFlags::DIRECTORY, Mode::empty()).unwrap()));
+    assert_eq!(
+        entered.each_ref().map(path_of),
+        names.map(|name| farm.path(1, format!("dir/{name} (deleted)")))
+    );
+    rename(&farm, "dir", "show/other/dir");
+    let paths = names.map(|name| farm.path(1, format!("other/dir/{name}")));
+    wait_until("their paths to come back", || entered.each_ref().map(path_of) == paths);
+    drop((dir, entered));
+    farm.finish();
+}
+
+#[test]
 fn a_job_works_on_in_a_directory_that_its_node_has_yet_to_follow() {
     let farm = Farm::new(2);
+    pass_over_others(&farm);
     farm.shell("cd 0; mkdir -p old/dir new");
     let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
     node.set_failpoints("fuse.follow.begin hold");
@@ -462,6 +568,7 @@ fn a_job_works_on_in_a_directory_that_its_node_has_yet_to_follow() {
 #[test]
 fn a_new_directory_in_a_moved_one_is_found_by_its_path_while_a_rename_keeps_both_dentries_in_place() {
     let farm = Farm::new(2);
+    pass_over_others(&farm);
     farm.shell("cd 0; mkdir -p old/dir new here there; touch here/frame");
     let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
     node.set_failpoints("fuse.rename.begin hold");
@@ -484,6 +591,7 @@ fn a_new_directory_in_a_moved_one_is_found_by_its_path_while_a_rename_keeps_both
 #[test]
 fn a_path_leads_through_two_moved_directories_though_the_first_is_followed_between_its_walks() {
     let farm = Farm::new(2);
+    pass_over_others(&farm);
     farm.shell("cd 0; mkdir -p first/outer second/inner first/spare new");
     let (node, [outer, inner]) = (farm.node(1), ["first/outer", "second/inner"].map(|it| enter(&farm, it)));
     // A `mkdir` and an `rmdir` keep the two old parents locked.
@@ -515,6 +623,7 @@ fn a_path_leads_through_two_moved_directories_though_the_first_is_followed_betwe
 #[test]
 fn a_lookup_that_is_answered_late_leaves_no_directory_in_a_place_that_it_has_left() {
     let farm = Farm::new(2);
+    pass_over_others(&farm);
     farm.shell("cd 0; mkdir -p old/dir new last");
     let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
     node.set_failpoints("fs.moved.begin hold\nfuse.follow.begin hold\nfuse.lookup.fetched hold");
@@ -566,6 +675,7 @@ fn a_directory_is_followed_although_something_is_mounted_on_its_way() {
 #[test]
 fn a_call_that_waits_for_its_directory_to_be_followed_gives_way_to_a_rename_that_hinders_that() {
     let farm = Farm::new(2);
+    pass_over_others(&farm);
     farm.shell("cd 0; mkdir -p old/dir/inner new; touch old/dir/frame");
     let (node, [dir, inner]) = (farm.node(1), ["old/dir", "old/dir/inner"].map(|it| enter(&farm, it)));
     let (top, (introduce, introduced)) = (enter(&farm, ""), mpsc::channel());
@@ -591,22 +701,69 @@ fn a_call_that_waits_for_its_directory_to_be_followed_gives_way_to_a_rename_that
 #[test]
 fn a_move_waits_only_for_the_nodes_that_have_touched_the_directory() {
     let farm = Farm::new(3);
-    farm.shell("mkdir -p 0/own/0; stat 2/own/0");
-    farm.node(1).set_failpoints("fs.moved.begin hold");
-    let (mover, mut name) = (farm.node(0), 0);
-    // Whether it gave up on a node is counted, so no clock is needed.
-    let mut gives_up = || {
-        let before = mover.counter("/fuse/moves_unconfirmed");
-        rename(&farm, &format!("own/{name}"), &format!("own/{}", name + 1));
-        name += 1;
-        (mover.counter("/fuse/moves_unconfirmed") > before, name)
-    };
-    // On a busy machine it may give up on the third node too.
-    wait_until("a move that waits for nobody in vain", || !gives_up().0);
-    let dir = enter(&farm, &format!("own/{}", gives_up().1));
-    wait_until("a move that waits for the node in it", || gives_up().0);
-    farm.node(1).set_failpoints("");
+    farm.shell("cd 0; mkdir -p old/first new; stat ../2/old/first");
+    let node = farm.node(1);
+    node.set_failpoints("fs.moved.begin hold");
+    rename(&farm, "old/first", "old/dir");
+    let dir = enter(&farm, "old/dir");
+    let held = || node.wait_for_failpoint("fs.moved.begin");
+    assert_eq!(move_while_held(&farm, Duration::ZERO, held, || path_of(&dir)), node.path("new/dir"));
     drop(dir);
+    farm.finish();
+}
+
+#[test]
+fn a_rename_waits_for_a_live_node_however_long_that_takes_to_be_listed() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir new");
+    let node = farm.node(1);
+    node.set_failpoints("fs.presence.before_pin hold");
+    let dir = enter(&farm, "old/dir");
+    let held = || node.wait_for_failpoint("fs.presence.before_pin");
+    assert_eq!(move_while_held(&farm, Duration::from_secs(2), held, || path_of(&dir)), node.path("new/dir"));
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
+fn a_creator_tells_a_node_whose_request_for_the_directory_it_has_yet_to_get() {
+    let farm = Farm::new(2);
+    farm.shell("mkdir 0/dir");
+    let (node, top) = (farm.node(1), enter(&farm, ""));
+    node.set_failpoints("fs.lookup.fetching skip\nfuse.catch_up.begin hold");
+    let dir = File::from(sys::openat(&top, "dir", OFlags::PATH, Mode::empty()).unwrap());
+    expect_move(&farm, &dir, "other", || rename(&farm, "dir", "other"));
+    node.set_failpoints("");
+    drop((dir, top));
+    farm.finish();
+}
+
+#[test]
+fn a_job_below_a_second_inode_has_no_old_path_after_its_own_nodes_rename() {
+    let farm = Farm::new(2);
+    pass_over_others(&farm);
+    farm.shell("cd 0; mkdir -p old/dir/below new here there; touch here/frame");
+    let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
+    node.set_failpoints("fuse.rename.begin hold");
+    let below = thread::scope(|scope| {
+        // That keeps the first inode's dentry in place, so the new name gets a second.
+        scope.spawn(|| fs::rename(node.path("here/frame"), node.path("there/frame")).unwrap());
+        node.wait_for_failpoint("fuse.rename.begin");
+        rename(&farm, "old/dir", "new/dir");
+        let below = enter(&farm, "new/dir/below");
+        node.set_failpoints("");
+        below
+    });
+    wait_until("the kernel to follow", || path_of(&dir) == node.path("new/dir"));
+    assert_eq!(path_of(&below), node.path("new/dir/below"));
+    node.set_failpoints("fuse.follow.begin hold");
+    fs::rename(node.path("new/dir"), node.path("new/last")).unwrap();
+    let seen = path_of(&below);
+    node.set_failpoints("");
+    // That is how `/proc` shows that `getcwd` would fail.
+    assert_eq!(seen, node.path("new/dir/below (deleted)"));
+    wait_until("its path", || path_of(&below) == node.path("new/last/below"));
+    drop((dir, below));
     farm.finish();
 }
 
@@ -614,7 +771,7 @@ fn a_move_waits_only_for_the_nodes_that_have_touched_the_directory() {
 fn a_node_that_was_not_yet_listed_as_present_finds_the_move_by_itself() {
     let farm = Farm::new(2);
     farm.shell("cd 0; mkdir -p old/dir new");
-    farm.node(1).set_failpoints("fs.presence.before_pin hold");
+    farm.node(1).set_failpoints("fs.presence.before_pin hold\nfs.presence.waiting skip");
     let dir = enter(&farm, "old/dir");
     rename(&farm, "old/dir", "new/dir");
     farm.node(1).wait_for_failpoint("fs.presence.before_pin");
@@ -642,32 +799,134 @@ fn a_node_that_is_paused_shows_no_old_path() {
 }
 
 #[test]
-fn a_job_keeps_a_path_while_its_directorys_move_crosses_an_unrelated_one() {
-    known_bug("getcwd-on-a-paused-node-shows-the-old-path", "it has had no path", || {
-        let farm = Farm::new(2);
-        farm.shell("cd 0; mkdir -p old/dir/below new here/other there");
-        let (node, below) = (farm.node(1), enter(&farm, "old/dir/below"));
-        node.set_failpoints("fs.move.before_announcing hold");
-        let seen = thread::scope(|scope| {
-            scope.spawn(|| fs::rename(node.path("here/other"), node.path("there/other")).unwrap());
-            node.wait_for_failpoint("fs.move.before_announcing");
-            rename(&farm, "old/dir", "new/dir");
-            let seen = path_of(&below);
-            node.set_failpoints("");
-            seen
+fn of_two_moves_that_cross_one_is_sent_back_and_each_has_been_followed_when_it_returns() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/{0,1}/below new");
+    let open = |node, dir| File::open(farm.path(node, format!("old/{dir}/below"))).unwrap();
+    let dirs = [0, 1].map(|node| [0, 1].map(|dir| open(node, dir)));
+    // Each has its kernel's locks before either has changed anything.
+    (0..2).for_each(|node| farm.node(node).set_failpoints("fuse.rename.begin hold"));
+    let seen = thread::scope(|scope| {
+        let (farm, dirs) = (&farm, &dirs);
+        let movers = [0, 1].map(|node| {
+            scope.spawn(move || {
+                let [from, to] = ["old", "new"].map(|parent| farm.path(node, format!("{parent}/{node}")));
+                fs::rename(from, to).map(|()| path_of(&dirs[1 - node][node])).map_err(|error| error.kind())
+            })
         });
-        let path = node.path("new/dir/below");
-        wait_until("the kernel to follow", || path_of(&below) == path);
-        drop(below);
-        farm.finish();
-        assert_eq!(seen, path, "it has had no path");
+        (0..2).for_each(|node| farm.node(node).wait_for_failpoint("fuse.rename.begin"));
+        farm.node(0).set_failpoints("");
+        wait_until("the first to wait for the second", || farm.node(1).counter("/fuse/moves_awaited") > 0);
+        farm.node(1).set_failpoints("");
+        movers.map(|mover| mover.join().unwrap())
     });
+    assert_eq!(seen, [Ok(farm.path(1, "new/0/below")), Ok(farm.path(0, "new/1/below"))]);
+    assert_eq!(farm.node(1).counter("/fuse/callers_sent_back"), 1);
+    drop(dirs);
+    farm.finish();
+}
+
+/// Such a second try ends without a request, and must not keep the turn for as long as its thread lives.
+#[test]
+fn a_move_that_has_lost_its_directory_to_another_says_enoent_and_holds_up_no_later_one() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir new");
+    let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
+    node.set_failpoints("fuse.rename.begin hold");
+    let lost = thread::scope(|scope| {
+        scope.spawn(|| {
+            node.wait_for_failpoint("fuse.rename.begin");
+            scope.spawn(|| rename(&farm, "old/dir", "new/dir"));
+            wait_until("the winner to wait", || node.counter("/fuse/moves_awaited") > 0);
+            node.set_failpoints("");
+        });
+        sys::rename(node.path("old/dir"), node.path("new/mine"))
+    });
+    let began = Instant::now();
+    thread::scope(|scope| _ = scope.spawn(|| rename(&farm, "new/dir", "old/dir")));
+    assert!(began.elapsed() < Duration::from_secs(40), "it has waited out the reservation");
+    assert_eq!((lost, path_of(&dir)), (Err(Errno::NOENT), node.path("old/dir")));
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
+fn a_second_try_keeps_the_turn_while_a_slow_call_has_locked_its_directory() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/{first,second,third} new");
+    let (node, dirs) = (farm.node(1), ["old/first", "old/third"].map(|path| enter(&farm, path)));
+    let new = enter(&farm, "new");
+    node.set_failpoints("fuse.rename.begin hold\nfuse.turn.second_try hold");
+    let outcome = thread::scope(|scope| {
+        let (node, (tell, told)) = (&node, mpsc::channel());
+        let second = scope.spawn(move || {
+            tell.send(rustix::thread::gettid().as_raw_nonzero()).unwrap();
+            sys::rename(node.path("old/second"), node.path("new/second"))
+        });
+        node.wait_for_failpoint("fuse.rename.begin");
+        let first = scope.spawn(|| rename(&farm, "old/first", "new/first"));
+        wait_until("the first to wait", || node.counter("/fuse/moves_awaited") > 0);
+        node.set_failpoints("fuse.turn.second_try hold\nfuse.make.begin hold");
+        first.join().unwrap();
+        node.wait_for_failpoint("fuse.turn.second_try");
+        scope.spawn(|| sys::mkdirat(&new, "slow", Mode::RWXU).unwrap());
+        node.wait_for_failpoint("fuse.make.begin");
+        node.set_failpoints("fuse.make.begin hold");
+        let thread = told.recv().unwrap();
+        wait_until("the second to wait for the lock", || waits_for_lock(thread));
+        scope.spawn(|| rename(&farm, "old/third", "new/third"));
+        let began = Instant::now();
+        let is_overtaken = || node.counter("/fuse/moves_awaited") > 0;
+        wait_until("a reservation to be due", || is_overtaken() || began.elapsed() > Duration::from_secs(3));
+        node.set_failpoints("");
+        second.join().unwrap()
+    });
+    assert_eq!((outcome, path_of(&dirs[1])), (Ok(()), node.path("new/third")));
+    drop((dirs, new));
+    farm.finish();
+}
+
+/// Node 1 moves a directory of its own, and is held at `step`. Node 0 enters that, and moves another. Returns how the first ends.
+fn cross_without_turn(step: &str, more_failpoints: &str, is_made: bool) -> Result<(), Errno> {
+    let farm = Farm::new(2);
+    farm.shell("mkdir -p 0/old/dir 0/new 1/mine/fresh 1/ours; stat 0/mine 0/ours");
+    let (node, dir, own) = (farm.node(1), enter(&farm, "old/dir"), enter(&farm, "mine/fresh"));
+    let meet = || File::open(farm.path(0, "mine/fresh")).unwrap();
+    let early = is_made.then(meet);
+    node.set_failpoints(&format!("{step} hold\n{more_failpoints}"));
+    let (outcome, theirs) = thread::scope(|scope| {
+        let second = scope.spawn(|| sys::rename(node.path("mine/fresh"), node.path("ours/fresh")));
+        node.wait_for_failpoint(step);
+        let theirs = early.unwrap_or_else(meet);
+        scope.spawn(|| expect_move(&farm, &dir, "new/dir", || rename(&farm, "old/dir", "new/dir")));
+        wait_until("the first to wait for the second", || node.counter("/fuse/moves_awaited") > 0);
+        node.set_failpoints("");
+        (second.join().unwrap(), theirs)
+    });
+    let (paths, look) = ([0, 1].map(|node| farm.path(node, "ours/fresh")), || [&theirs, &own].map(path_of));
+    wait_until("both kernels to follow", || outcome.is_ok() || look() == paths);
+    assert_eq!(look(), paths);
+    drop((dir, own, theirs));
+    farm.finish();
+    outcome
+}
+
+#[test]
+fn a_move_takes_the_turn_if_another_node_meets_its_directory_just_before_the_change() {
+    assert_eq!(cross_without_turn("fs.move.intended", "", false), Ok(()));
+}
+
+/// As one is that a successor finishes.
+#[test]
+fn a_move_that_has_been_made_without_the_turn_and_crosses_another_says_eio() {
+    assert_eq!(cross_without_turn("fs.move.before_announcing", "fs.move.waiting skip", true), Err(Errno::IO));
 }
 
 #[test]
 fn the_parent_of_a_moved_directory_can_be_reached_while_its_old_parent_is_busy() {
     known_bug("the-parent-of-a-moved-directory-is-out-of-reach", "out of reach", || {
         let farm = Farm::new(2);
+        pass_over_others(&farm);
         farm.shell("cd 0; mkdir -p old/dir new; touch old/dir/frame");
         let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
         node.set_failpoints("fuse.make.begin hold");

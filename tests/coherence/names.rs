@@ -117,6 +117,7 @@ fn move_a_name_in_a_locked_directory(failpoints: &str, questions: u64) {
     let node = farm.node(1);
     let (here, there) = (node.path("dir"), farm.path(0, "dir"));
     farm.shell("mkdir -p 1/dir/name; stat 1/dir/name");
+    super::moving::pass_over_others(&farm);
     node.set_failpoints(failpoints);
     let is_found = std::thread::scope(|scope| {
         scope.spawn(|| fs::create_dir(here.join("made")).unwrap());
@@ -161,5 +162,19 @@ fn a_name_being_replaced_is_never_missing_or_old() {
             assert!(seen >= version, "read {seen} after {version} was confirmed");
         },
     );
+    farm.finish();
+}
+
+/// The kernel would start it whenever the caller runs, on an inode that nobody could have expired.
+#[test]
+fn a_lookup_gives_attributes_no_timeout() {
+    let farm = Farm::new(2);
+    farm.shell("touch 1/{1..200}");
+    let asked = || farm.node(0).counter("/fuse/calls/getattr");
+    let before = asked();
+    for name in 1..=200 {
+        fs::metadata(farm.path(0, name.to_string())).unwrap();
+    }
+    assert!(asked() >= before + 200);
     farm.finish();
 }

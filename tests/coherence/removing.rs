@@ -6,6 +6,7 @@ use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::thread;
 
+use super::moving::pass_over_others;
 use crate::common::{Farm, in_parallel, unseen, wait_until};
 use rustix::fs::{self as sys, CWD, OFlags, RenameFlags, inotify};
 use rustix::io::Errno;
@@ -23,6 +24,7 @@ fn path_of(open: &File) -> PathBuf {
 /// held at its first lookup in between, which lets this one go on.
 fn race<T: Send>(farm: &Farm, step: &str, call: impl FnOnce() -> T + Send, rivals: &[&dyn Fn()]) -> T {
     let node = farm.node(1);
+    pass_over_others(farm);
     let holds = |step: &str| node.log().matches(&format!("failpoint fuse.{step}.begin")).count();
     let (hold, mut tries) = (format!("fuse.{step}.begin hold"), holds(step));
     node.set_failpoints(&hold);
@@ -108,6 +110,7 @@ fn a_second_try_succeeds_though_it_comes_to_another_parent_and_is_displaced_ther
 #[test]
 fn a_second_try_leaves_other_directories_of_the_same_name_their_paths() {
     let farm = Farm::new(2);
+    pass_over_others(&farm);
     farm.shell("cd 0; mkdir -p dir/dir elsewhere/dir");
     let others = ["dir", "elsewhere/dir"].map(|dir| File::open(farm.path(1, dir)).unwrap());
     let calls = || (sys::rmdir(farm.path(1, "dir/dir")), farm.path(1, "elsewhere/dir").exists());
@@ -486,6 +489,7 @@ fn a_directory_that_is_moved_and_removed_before_its_node_has_followed_does_not_l
         farm.shell("cd 0; mkdir -p old/moved old/stayed new; touch old/frame");
         let [moved, stayed] = ["old/moved", "old/stayed"]
             .map(|dir| sys::open(farm.path(1, dir), OFlags::PATH, 0.into()).unwrap());
+        pass_over_others(&farm);
         farm.node(1).set_failpoints("fs.moved.begin hold");
         farm.shell("cd 0; mv old/moved new; rmdir new/moved old/stayed");
         let look =
@@ -504,6 +508,7 @@ fn a_directory_that_is_moved_and_removed_before_its_node_has_followed_does_not_l
 #[test]
 fn a_second_try_moves_the_directory_that_has_replaced_its_source() {
     let farm = Farm::new(2);
+    pass_over_others(&farm);
     let node = farm.node(1);
     farm.shell("cd 0; mkdir -p from/dir next/dir to/dir");
     let holds = |step: &str| node.log().matches(&format!("failpoint fuse.{step}")).count();

@@ -7,6 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::Barrier;
 use std::thread;
 
+use super::moving::pass_over_others;
 use crate::common::{Farm, in_parallel, wait_until};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
@@ -232,6 +233,7 @@ fn a_claim_that_is_overtaken_loses_though_its_kernel_has_known_the_file_as_the_t
             let path = || fs::read_link(format!("/proc/self/fd/{}", dir.as_raw_fd())).unwrap();
             wait_until("the kernel to follow", || path().ends_with("todo"));
         }
+        pass_over_others(&farm);
         farm.node(1).set_failpoints("fuse.lookup.begin hold 1");
         let outcomes = thread::scope(|scope| {
             let slow = scope.spawn(|| claim(1));
@@ -403,6 +405,7 @@ fn replacing_one_name_of_a_file_shows_at_once_under_its_other() {
 /// `second` try is held at a failpoint.
 fn rename_beside(setup: &str, first: &str, second: Option<(&str, &str)>) -> Result<(), Errno> {
     let farm = Farm::new(2);
+    pass_over_others(&farm);
     let node = farm.node(1);
     farm.shell(setup);
     let holds = || node.log().matches("failpoint fuse.").count();
@@ -496,6 +499,7 @@ fn a_rename_is_not_sent_back_for_a_file_that_an_earlier_call_has_looked_at() {
 #[test]
 fn a_rename_keeps_its_second_try_though_a_file_that_an_earlier_call_has_looked_at_is_gone() {
     let farm = Farm::new(2);
+    pass_over_others(&farm);
     farm.shell("mkdir -p 0/top/{source,target,dir,other}; touch 0/top/other/file");
     let top = File::open(farm.path(1, "top")).unwrap();
     farm.node(1).set_failpoints("fuse.rename.begin hold");
@@ -515,6 +519,7 @@ fn a_rename_keeps_its_second_try_though_a_file_that_an_earlier_call_has_looked_a
 #[test]
 fn a_rename_between_names_that_are_alike_is_not_sent_back_twice() {
     let farm = Farm::new(2);
+    pass_over_others(&farm);
     let node = farm.node(1);
     farm.shell("mkdir -p 0/todo/shot 0/done; touch 0/todo/shot/frame 0/done/shot");
     let [todo, done] = ["todo", "done"].map(|name| File::open(farm.path(1, name)).unwrap());
@@ -578,7 +583,7 @@ fn a_file_whose_name_was_replaced_as_it_got_another_can_be_linked_to() {
 
 #[test]
 fn an_open_file_whose_name_was_removed_as_it_got_another_can_be_linked_to() {
-    link_after_a_removal(rustix::fs::OFlags::RDONLY);
+    assert!(link_after_a_removal(rustix::fs::OFlags::RDONLY) > 0, "{NO_LINKS}");
 }
 
 #[test]
@@ -586,22 +591,38 @@ fn so_can_one_that_only_a_path_descriptor_holds() {
     link_after_a_removal(rustix::fs::OFlags::PATH);
 }
 
-fn link_after_a_removal(how: rustix::fs::OFlags) {
+#[test]
+fn even_by_a_call_that_has_sent_its_last_request_before_the_removal_ends() {
+    allmend_env::known_bug("link-misses-a-file-that-has-a-name", NO_LINKS, || {
+        // The count is put right after 0.1 s, which a thread on a busy machine can sleep through.
+        (0..5).for_each(|_| assert!(link_after_a_removal(rustix::fs::OFlags::PATH) > 0, "{NO_LINKS}"));
+    });
+}
+
+const NO_LINKS: &str = "the kernel counts no link";
+
+/// Returns the kernel's count of links as the removal returned. A `linkat` that has sent its last request goes by that.
+fn link_after_a_removal(how: rustix::fs::OFlags) -> u32 {
+    use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
     let farm = Farm::new(2);
     // Set-user-ID, or the check of `protected_hardlinks` would fetch the count anew.
     farm.shell("touch 0/old; chmod u+s 0/old");
-    let old =
-        rustix::fs::open(farm.path(1, "old"), how | rustix::fs::OFlags::CLOEXEC, rustix::fs::Mode::empty())
-            .unwrap();
+    let old = rustix::fs::open(farm.path(1, "old"), how | OFlags::CLOEXEC, Mode::empty()).unwrap();
     farm.node(1).set_failpoints("fuse.remove.begin hold");
-    thread::scope(|scope| {
-        scope.spawn(|| fs::remove_file(farm.path(1, "old")).unwrap());
+    let links = thread::scope(|scope| {
+        let removal = scope.spawn(|| {
+            fs::remove_file(farm.path(1, "old")).unwrap();
+            let unasked = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+            rustix::fs::statx(&old, "", unasked, StatxFlags::NLINK).unwrap().stx_nlink
+        });
         farm.node(1).wait_for_failpoint("fuse.remove.begin");
         farm.shell("ln 0/old 0/kept");
         farm.node(1).set_failpoints("");
+        removal.join().unwrap()
     });
-    let linked = rustix::fs::linkat(&old, "", CWD, farm.path(1, "again"), rustix::fs::AtFlags::EMPTY_PATH);
+    let linked = rustix::fs::linkat(&old, "", CWD, farm.path(1, "again"), AtFlags::EMPTY_PATH);
     drop(old);
     farm.finish();
     assert_eq!(linked, Ok(()), "the file has a name");
+    links
 }

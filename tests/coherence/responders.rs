@@ -1,4 +1,4 @@
-//! Reads that other threads answer from the node's cache, while a crowd keeps the node busy, are as fresh as any.
+//! Direct reads that other threads answer from the node's cache, while a crowd keeps the node busy, are as fresh as any.
 
 #![allow(unsafe_code, reason = "stopping one thread of a node")]
 
@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use rustix::fs::{FlockOperation, flock};
 
 use super::read_write;
-use crate::common::{Farm, Mapping, cores, in_parallel, wait_until};
+use crate::common::{Farm, Mapping, cores, in_parallel, open_direct, wait_until};
 
 const TILE: usize = 64 << 10;
 const TILES: usize = 4;
@@ -34,7 +34,7 @@ impl Crowd<'_> {
         }
         fs::write(farm.path(1, "texture"), version_of(0)).unwrap();
         let crowd = Crowd { farm, confirmed: 0.into(), may_fail: false.into(), is_over: false.into() };
-        let file = File::open(farm.path(0, "texture")).unwrap();
+        let file = open_direct(&farm.path(0, "texture")).unwrap();
         in_parallel(1 + READERS, |thread| {
             let _ending = Ending(&crowd.is_over);
             if thread == READERS { scene(&crowd) } else { crowd.read(&file, thread) }

@@ -8,6 +8,8 @@ use std::path::PathBuf;
 use std::thread;
 use std::time::Duration;
 
+use super::gates::cache_path;
+use super::moving::pass_over_others;
 use crate::common::{Farm, unseen, wait_until};
 use rustix::fs::{Access, AtFlags, CWD, OFlags, RawDir, RenameFlags, access, renameat_with, statat};
 use rustix::io::Errno;
@@ -19,6 +21,7 @@ const LONG_WAIT: Duration = Duration::from_secs(4);
 fn with_immovable_entry<T>(farm: &Farm, walk: impl FnOnce(&File) -> T) -> T {
     farm.shell("mkdir -p 1/old/dir 1/new; touch 1/old/dir/file 1/old/other");
     let [_pin, new] = ["old/dir", "new"].map(|path| File::open(farm.path(1, path)).unwrap());
+    pass_over_others(farm);
     farm.node(1).set_failpoints("fuse.remove.begin hold");
     thread::scope(|scope| {
         scope.spawn(|| fs::remove_file(farm.path(1, "old/other")).unwrap());
@@ -252,6 +255,7 @@ fn a_call_that_has_started_again_may_wait_for_the_node_for_as_long_as_it_must() 
 #[test]
 fn a_path_leads_through_directories_whose_exchange_undid_another_nodes() {
     let farm = Farm::new(2);
+    pass_over_others(&farm);
     let node = farm.node(1);
     let exchange = |node| {
         let [one, other] = ["p/dir", "q/dir"].map(|path| farm.path(node, path));
@@ -347,5 +351,69 @@ fn a_create_follows_the_link_that_was_in_its_way_rather_than_meet_another() {
     });
     assert_eq!(outcome, Ok(()));
     assert_eq!(fs::read(farm.path(0, "target")).unwrap(), b"pixels");
+    farm.finish();
+}
+
+#[test]
+fn a_rename_that_a_removed_directory_has_sent_back_is_not_sent_back_again_for_its_target() {
+    let farm = Farm::new(2);
+    pass_over_others(&farm);
+    let node = farm.node(1);
+    farm.shell("mkdir 0/dir 0/source");
+    let root = File::open(farm.path(1, "")).unwrap();
+    cache_path(&node, "dir");
+    let outcome = thread::scope(|scope| {
+        node.set_failpoints("fuse.lookup.begin hold");
+        let caller = scope.spawn(|| rustix::fs::renameat(&root, "source", &root, "dir/target"));
+        node.wait_for_failpoint("fuse.lookup.begin");
+        farm.shell("cd 0; rmdir dir; mkdir -p dir/target");
+        node.set_failpoints("fuse.rename.begin hold");
+        node.wait_for_failpoint("fuse.rename.begin");
+        farm.shell("cd 0/dir; mv target moved; mkdir target");
+        node.set_failpoints("");
+        caller.join().unwrap()
+    });
+    assert_eq!(outcome, Ok(()));
+    farm.shell("test ! -e 1/source; touch 1/dir/moved/alive");
+    drop(root);
+    farm.finish();
+}
+
+#[test]
+fn a_rename_to_its_own_name_that_was_taken_for_another_is_not_sent_back_twice() {
+    let farm = Farm::new(2);
+    pass_over_others(&farm);
+    let node = farm.node(1);
+    farm.shell("mkdir -p 0/todo/shot/old 0/done; touch 0/done/shot");
+    let [todo, done] = ["todo", "done"].map(|name| File::open(farm.path(1, name)).unwrap());
+    let look = |dir: &File, path| rustix::fs::openat(dir, path, OFlags::PATH, 0.into()).unwrap();
+    let asked = || node.counter("/fuse/calls/getattr");
+    let outcome = thread::scope(|scope| {
+        let rename = scope.spawn(|| {
+            wait_until("the directories to be cached", || {
+                let [first, second] = [asked(), asked()];
+                drop([look(&todo, "."), look(&done, "shot")]);
+                asked() - second == second - first
+            });
+            // The node takes this for the rename's source.
+            let _file = look(&done, "shot");
+            scope.spawn(|| node.set_failpoints("fuse.lookup.begin hold")).join().unwrap();
+            rustix::fs::renameat(&todo, "shot", &todo, "shot")
+        });
+        node.wait_for_failpoint("fuse.lookup.begin");
+        farm.shell("rm 0/done/shot");
+        // The second try finds its source, and then looks for its target.
+        node.set_failpoints("fuse.lookup.found hold");
+        node.wait_for_failpoint("fuse.lookup.found");
+        node.set_failpoints("fuse.lookup.begin hold");
+        wait_until("the next lookup", || node.log().matches("failpoint fuse.lookup.begin").count() == 2);
+        farm.shell("cd 0/todo; mv shot moved; mkdir -p shot/new");
+        node.set_failpoints("");
+        rename.join().unwrap()
+    });
+    assert_eq!(outcome, Ok(()));
+    assert_eq!(node.counter("/fuse/calls/rename"), 1);
+    farm.shell("touch 1/todo/shot/new/alive 1/todo/moved/old/alive");
+    drop((todo, done));
     farm.finish();
 }

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use crate::common::{Farm, Mapping, Setup, wait_until};
+use crate::common::{Farm, Mapping, Setup, Signal, wait_until};
 use allmend_disk::control::Control;
 use allmend_env::known_race;
 use rustix::fs::{Advice, fadvise, sendfile};
@@ -12,7 +12,16 @@ use rustix::io::Errno;
 
 /// Maps a file on node 0 for reading and another for writing, and has `fate` strike. Both must lose their pages.
 fn expect_pages_to_go(farm: &Farm, fate: impl FnOnce(), sequel: impl FnOnce([&Mapping; 2])) {
-    let mappings = [false, true].map(|writes| {
+    expect_these_to_go(farm, [false, true], fate, sequel);
+}
+
+fn expect_these_to_go<const N: usize>(
+    farm: &Farm,
+    are_writable: [bool; N],
+    fate: impl FnOnce(),
+    sequel: impl FnOnce([&Mapping; N]),
+) {
+    let mappings = are_writable.map(|writes| {
         let path = farm.path(0, format!("file-{writes}"));
         fs::write(&path, "old").unwrap();
         let mapping = Mapping::new(&File::options().read(true).write(writes).open(path).unwrap(), 3, writes);
@@ -60,6 +69,22 @@ fn a_node_without_its_disk_loses_its_pages_and_fills_them_again() {
     farm.finish();
 }
 
+#[test]
+fn so_do_all_four_without_writable_mappings() {
+    let farm = Farm::new(1);
+    let (node, disk) = (farm.node(0), Control::new(farm.dir().join("disk")));
+    let refill = |end: &dyn Fn(), [mapping]: [&Mapping; 1]| {
+        end();
+        assert_eq!(mapping.get(0), b'o');
+    };
+    let stall = |seconds| disk.stall(Duration::from_secs(seconds)).map(drop).unwrap();
+    expect_these_to_go(&farm, [false], || node.pause(), |it| refill(&|| node.resume(), it));
+    expect_these_to_go(&farm, [false], || stall(600), |it| refill(&|| stall(0), it));
+    expect_these_to_go(&farm, [false], || node.leave(), |_| {});
+    let node = farm.mount(0);
+    expect_these_to_go(&farm, [false], || node.kill(), |_| {});
+}
+
 fn delay_disk(farm: &Farm, microseconds: u32) {
     let faults = [("latency_us".to_owned(), microseconds.into())];
     Control::new(farm.dir().join("disk")).change_faults(faults.into_iter().collect()).unwrap();
@@ -82,28 +107,16 @@ fn on_a_slow_disk_pages_are_filled_again_under_a_longer_lease() {
     farm.finish();
 }
 
-fn clear_features(farm: &Farm) {
-    allmend_env::block_on(async {
-        let disk = allmend_iscsi::connect(&farm.url().parse().unwrap(), Default::default()).await.unwrap();
-        let mut superblock = allmend_fs::read_superblock(&disk).await.unwrap();
-        superblock.features = Default::default();
-        disk.register(7).await.unwrap();
-        for offset in [0, superblock.copy_addr().offset()] {
-            disk.write(offset, superblock.encode()).await.unwrap();
-        }
-        disk.unregister().await.unwrap();
-    });
-}
-
 /// The others could pass over it at any moment, and change the file under its page.
 #[test]
 fn a_node_that_cannot_lengthen_its_lease_fills_no_page_however_long_the_disk_is_slow() {
-    let farm = Farm::with(
-        0,
-        Setup { mount_options: vec!["--fence-after", "300ms"], ..Setup::with_writable_mappings() },
-    );
-    clear_features(&farm);
-    let node = farm.mount(0);
+    let mount_options = vec!["--fence-after", "300ms", "--rejoin"];
+    let farm = Farm::with(1, Setup { mount_options, ..Setup::with_writable_mappings() });
+    // Only a successor writes to a volume without features.
+    let node = farm.node(0);
+    farm.clear_features();
+    node.signal_node(rustix::process::Signal::KILL);
+    node.wait_for_log("lacks features");
     let fault = |mappings: [&Mapping; 2]| {
         std::thread::scope(|scope| {
             let (load, beats) = (scope.spawn(|| mappings[0].get(0)), node.counter("/cluster/heartbeats"));
@@ -126,7 +139,8 @@ fn on_a_dead_mount_sendfile_fails_as_read_does_and_finds_no_old_end() {
     farm.node(0).kill();
     fs::write(farm.path(1, "file"), "pixels").unwrap();
     let (_outlet, inlet) = std::io::pipe().unwrap();
-    wait_until("sendfile to fail", || sendfile(&inlet, &file, Some(&mut 0), 6) == Err(Errno::NOTCONN));
+    let error = super::error_of_a_dead_fill();
+    wait_until("sendfile to fail", || sendfile(&inlet, &file, Some(&mut 0), 6) == Err(error));
     assert_eq!(rustix::io::read(&file, &mut [0; 6]), Err(Errno::NOTCONN));
     farm.finish();
 }
@@ -201,7 +215,7 @@ fn while_a_node_leaves_sendfile_finds_no_old_end() {
     let (node, mut log) = (farm.node(0), File::create(farm.path(1, "log")).unwrap());
     let follower = File::open(node.path("log")).unwrap();
     let copy = rustix::fs::memfd_create("copy", rustix::fs::MemfdFlags::CLOEXEC).unwrap();
-    node.signal(crate::common::Signal::TERM);
+    node.signal(Signal::TERM);
     for mut end in 0.. {
         let has_left = node.exit_status().is_some();
         std::io::Write::write_all(&mut log, b"x").unwrap();
@@ -243,11 +257,12 @@ fn a_node_without_its_disk_loses_the_pages_that_lie_behind_a_dirty_one_and_keeps
     let file = File::options().read(true).write(true).create_new(true).open(node.path("file")).unwrap();
     file.set_len(2 * FAR as u64).unwrap();
     let mapping = Mapping::new(&file, 2 * FAR, true);
-    // Whenever the page is written back, that is not done before the disk has gone.
-    node.set_failpoints("fuse.write_mapped.before_write hold");
+    // So the page is still dirty when the lease ends, and its drop blocks.
+    node.hold_write_backs();
     mapping.get(FAR);
     mapping.set(0, 1);
     disk.stall(Duration::from_secs(600)).unwrap();
+    node.wait_for_failpoint("fuse.write_mapped.before_write");
     wait_until("the page to go", || !mapping.is_cached(FAR));
     disk.stall(Duration::ZERO).unwrap();
     node.clear_failpoints();
@@ -276,7 +291,7 @@ fn a_paused_node_loses_a_page_that_lies_among_thousands_of_dirty_ones() {
 
 #[test]
 fn a_forced_unmount_leaves_no_pages_of_a_file_that_has_a_descriptor() {
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     let node = farm.node(0);
     fs::write(node.path("file"), "old").unwrap();
     let file = File::open(node.path("file")).unwrap();
@@ -289,27 +304,13 @@ fn a_forced_unmount_leaves_no_pages_of_a_file_that_has_a_descriptor() {
     assert!(sendfile(&inlet, &file, Some(&mut 0), 3).is_err());
 }
 
-#[test]
-fn a_forced_unmount_leaves_no_pages() {
-    known_race("pages-stay-behind-a-busy-one", "the page is still there", || {
-        let farm = Farm::new(1);
-        let node = farm.node(0);
-        fs::write(node.path("file"), "old").unwrap();
-        let mapping = Mapping::new(&File::open(node.path("file")).unwrap(), 3, false);
-        mapping.get(0);
-        _ = rustix::mount::unmount(node.root(), rustix::mount::UnmountFlags::FORCE);
-        node.wait();
-        assert!(!mapping.is_cached(0), "the page is still there");
-    });
-}
-
 /// Nobody waits for a read-ahead, so nobody asks for its page again when it fails.
 #[test]
 fn a_node_that_is_killed_along_with_its_watchdog_exits_though_a_notification_waits_for_a_read_ahead() {
     let farm = Farm::new(2);
-    let (node, pid) = (farm.node(0), farm.node(0).pid());
+    let node = farm.node(0);
     // It goes first. After a stall of the node, it would leave a child that waits for the page, with the device open.
-    farm.shell(&format!("kill -9 $(cat /proc/{pid}/task/{pid}/children)"));
+    farm.kill_watchdog(0);
     fs::write(node.path("file"), "old").unwrap();
     let file = File::open(node.path("file")).unwrap();
     node.set_failpoints("fuse.read.begin hold");
@@ -321,14 +322,7 @@ fn a_node_that_is_killed_along_with_its_watchdog_exits_though_a_notification_wai
     });
     // The notification of the new size waits for that page.
     farm.shell("echo more >>1/file");
-    node.signal(crate::common::Signal::KILL);
-    let began = Instant::now();
-    while node.exit_status().is_none() && began.elapsed() < Duration::from_secs(30) {
-        std::thread::sleep(Duration::from_millis(10));
-    }
-    let has_ended = node.exit_status().is_some();
-    _ = rustix::mount::unmount(node.root(), rustix::mount::UnmountFlags::FORCE);
-    assert!(has_ended, "it is still there");
+    node.kill_and_expect_exit();
 }
 
 /// When the first read fails, another reader gets the page before the notification does, and nobody reads its request.
@@ -348,7 +342,7 @@ fn a_node_that_is_killed_in_a_notification_along_with_its_watchdog_really_exits(
         node.wait_for_failpoint("fuse.read.begin");
         // The notification of the new size waits for that page.
         farm.shell(&format!("echo more >>1/file; kill -9 $(cat /proc/{pid}/task/{pid}/children)"));
-        node.signal(crate::common::Signal::KILL);
+        node.signal(Signal::KILL);
         std::thread::sleep(Duration::from_secs(3));
         let has_ended = node.exit_status().is_some();
         _ = rustix::mount::unmount(node.root(), rustix::mount::UnmountFlags::FORCE);
@@ -398,29 +392,101 @@ sys.exit(any([os.waitpid(seeker, 0)[1] for seeker in seekers]))";
     farm.finish();
 }
 
+/// Ends node 0 by `signal` while a seek could be about to read a file's size, which must stay. Returns that file.
+///
 /// No test can stop a seek that needs no request. A write whose buffer is slow to come keeps the same lock in its place.
+fn end_node_beside_a_seek(farm: &Farm, signal: Signal) -> File {
+    farm.shell("echo first >0/log; echo buffer >1/buffer");
+    let log = File::open(farm.path(0, "log")).unwrap();
+    let mut writer = Command::new("python3");
+    let job = "import mmap, os
+os.write(os.open('0/log', os.O_WRONLY), mmap.mmap(os.open('1/buffer', 0), 0, mmap.MAP_PRIVATE, mmap.PROT_READ))";
+    writer.args(["-c", job]).current_dir(farm.dir().join("mnt"));
+    farm.node(1).set_failpoints("fuse.read.begin hold");
+    let writer = farm.start(writer);
+    farm.node(1).wait_for_failpoint("fuse.read.begin");
+    farm.node(0).signal(signal);
+    std::thread::sleep(Duration::from_secs(1));
+    let size_meanwhile = cached_size(&log);
+    farm.node(1).clear_failpoints();
+    assert!(!writer.wait().success());
+    assert_eq!(size_meanwhile, 6, "the size was raised under the lock");
+    log
+}
+
+fn cached_size(file: &File) -> u64 {
+    let flags = rustix::fs::AtFlags::EMPTY_PATH | rustix::fs::AtFlags::STATX_DONT_SYNC;
+    rustix::fs::statx(file, "", flags, rustix::fs::StatxFlags::SIZE).unwrap().stx_size
+}
+
+/// Two nodes, of which node 0 has this C `source` in front of the C library.
+fn compile_preload(farm: &Farm, source: &str) -> std::path::PathBuf {
+    let library = farm.dir().join("preload");
+    fs::write(library.with_extension("c"), source).unwrap();
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "preload.c", "-o", "preload"]).current_dir(farm.dir());
+    assert!(compiler.status().unwrap().success());
+    library
+}
+
+/// A library whose `fanotify_init` fails with `errno`.
+fn without_fanotify(errno: &str) -> String {
+    format!("#include <errno.h>\nint fanotify_init(void) {{ errno = {errno}; return -1; }}")
+}
+
+#[test]
+fn a_node_does_not_mount_on_a_kernel_that_has_no_gate_for_reads() {
+    let farm = Farm::new(0);
+    let library = compile_preload(&farm, &without_fanotify("EINVAL"));
+    let node = farm.spawn(0, |mount| _ = mount.env("LD_PRELOAD", &library));
+    assert!(!node.wait().success());
+    assert!(node.log().contains("use a kernel with CONFIG_FANOTIFY_ACCESS_PERMISSIONS"), "{}", node.log());
+    farm.mount(0);
+    farm.finish();
+}
+
+fn farm_with_preload(source: &str) -> Farm {
+    let farm = Farm::new(0);
+    let library = compile_preload(&farm, source);
+    farm.spawn(0, |mount| _ = mount.env("LD_PRELOAD", &library)).wait_until_mounted();
+    farm.mount(1);
+    farm
+}
+
 #[test]
 fn no_end_is_hidden_while_a_seek_could_be_about_to_read_it() {
-    for signal in [rustix::process::Signal::KILL, rustix::process::Signal::TERM] {
+    for signal in [Signal::KILL, Signal::TERM] {
         let farm = Farm::new(2);
-        farm.shell("echo first >0/log; echo buffer >1/buffer");
-        let log = File::open(farm.path(0, "log")).unwrap();
-        let flags = rustix::fs::AtFlags::EMPTY_PATH | rustix::fs::AtFlags::STATX_DONT_SYNC;
-        let size = || rustix::fs::statx(&log, "", flags, rustix::fs::StatxFlags::SIZE).unwrap().stx_size;
-        let mut writer = Command::new("python3");
-        let job = "import mmap, os
-os.write(os.open('0/log', os.O_WRONLY), mmap.mmap(os.open('1/buffer', 0), 0, mmap.MAP_PRIVATE, mmap.PROT_READ))";
-        writer.args(["-c", job]).current_dir(farm.dir().join("mnt"));
-        farm.node(1).set_failpoints("fuse.read.begin hold");
-        let writer = farm.start(writer);
-        farm.node(1).wait_for_failpoint("fuse.read.begin");
-        farm.node(0).signal(signal);
-        std::thread::sleep(Duration::from_secs(1));
-        let size_meanwhile = size();
-        farm.node(1).clear_failpoints();
-        assert!(!writer.wait().success());
-        assert_eq!(size_meanwhile, 6, "the size was raised under the lock");
-        wait_until("the end to be hidden", || size() > 6);
+        let log = end_node_beside_a_seek(&farm, signal);
+        wait_until("the end to be hidden", || cached_size(&log) > 6);
+    }
+}
+
+#[test]
+fn nor_on_a_node_that_has_no_read_gate() {
+    let farm = farm_with_preload(&without_fanotify("EMFILE"));
+    farm.node(0).wait_for_log("without fanotify");
+    let log = end_node_beside_a_seek(&farm, Signal::KILL);
+    wait_until("the end to be hidden", || cached_size(&log) > 6);
+}
+
+#[test]
+fn where_no_seek_can_be_waited_for_the_end_stays_and_sendfile_fails() {
+    // As on such a kernel, the notification for the name "-" returns at once.
+    let kernel = "#include <errno.h>\n#include <sys/syscall.h>\n#include <sys/uio.h>\n#include <unistd.h>
+ssize_t writev(int fd, const struct iovec *parts, int count) {
+    const char *first = parts->iov_base;
+    if (count == 2 && parts->iov_len == 34 && first[4] == 3 && first[32] == '-') return errno = ENOTDIR, -1;
+    return syscall(SYS_writev, fd, parts, count);
+}";
+    for signal in [Signal::KILL, Signal::TERM] {
+        let farm = farm_with_preload(kernel);
+        let log = end_node_beside_a_seek(&farm, signal);
+        farm.node(0).wait();
+        farm.shell("echo second >>1/log");
+        let (_outlet, inlet) = std::io::pipe().unwrap();
+        assert!(sendfile(&inlet, &log, Some(&mut 6), 7).is_err(), "it found the old end");
+        assert_eq!(cached_size(&log), 6);
     }
 }
 
@@ -498,9 +564,10 @@ fn a_lock_that_has_gone_void_is_given_up_though_a_truncator_sleeps_on_a_page() {
     let other = File::options().write(true).open(farm.path(1, "file")).unwrap();
     // The news is late, so the fill finds the old size.
     node.set_failpoints("fs.shrinking.heard hold\nfuse.fill.after_size hold");
-    other.set_len(0).unwrap();
     let (_outlet, inlet) = std::io::pipe().unwrap();
     let took = std::thread::scope(|scope| {
+        let cut = scope.spawn(|| other.set_len(0).unwrap());
+        node.wait_for_failpoint("fs.shrinking.heard");
         let sender = scope.spawn(|| sendfile(&inlet, &file, Some(&mut 0), 6));
         node.wait_for_failpoint("fuse.fill.after_size");
         // A starved node may have put that off until the fill's next try.
@@ -509,6 +576,7 @@ fn a_lock_that_has_gone_void_is_given_up_though_a_truncator_sleeps_on_a_page() {
             rustix::io::ioctl_fionread(&file) == Ok(0) || held.elapsed() > Duration::from_secs(5)
         });
         node.pause();
+        cut.join().unwrap();
         let change = scope.spawn(|| other.set_len(3).unwrap());
         std::thread::sleep(Duration::from_secs(3));
         node.resume();

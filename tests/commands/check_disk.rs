@@ -1,15 +1,18 @@
 //! `allmend check-disk`, `mkfs` on a disk that fails it, and volumes that were made before their disk came to fail it.
 
 use std::fs;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use crate::common::*;
 
-const UNFIT: [(&str, &str); 5] = [
+const UNFIT: [(&str, &str); 6] = [
     ("refuses_resets=true", "LOGICAL UNIT RESET"),
     ("refuses_takeovers=true", "a login that ends another initiator's session"),
     ("refuses_preemptions=true", "a PREEMPT AND ABORT"),
     ("declares_volatile_cache=true", "a cache that can be flushed"),
+    ("buffers_like_lio=true", "a store that reports each failed write"),
     ("registrations_max=1", "room for a second initiator"),
 ];
 
@@ -153,14 +156,187 @@ fn nor_a_disk_with_other_softwares_data_unless_forced() {
     assert!(state_of(&farm) == before);
 }
 
+/// A writable mount must be refused for `lack`, and a read-only one must show the frame and stay read-only.
+#[track_caller]
+fn expect_read_only(farm: &Farm, options: &[&str], lack: &str) {
+    let refused = farm.spawn(0, |mount| _ = mount.args(options));
+    refused.wait_for_log("mount it with --read-only");
+    assert!(!refused.wait().success() && refused.log().contains(lack), "{}", refused.log());
+    let reader = farm.spawn(0, |mount| _ = mount.args(options).arg("--read-only"));
+    reader.wait_until_mounted();
+    assert!(reader.stats()["alerts"][0].as_str().unwrap().contains(lack));
+    assert_eq!(fs::read(reader.path("frame")).unwrap(), b"pixels");
+    let mut remount = Command::new(env!("CARGO_BIN_EXE_allmend"));
+    remount.arg0("mount.allmend").arg(farm.url()).arg(reader.root()).args(["-o", "remount,rw"]);
+    let said = remount.output().unwrap();
+    assert!(!said.status.success() && String::from_utf8_lossy(&said.stderr).contains(lack), "{said:?}");
+    expect_no_change_after_a_remount(farm);
+}
+
+/// `mount -i` passes the helper by.
+fn expect_no_change_after_a_remount(farm: &Farm) {
+    farm.shell(
+        r#"mount -i -o remount,rw 0; cd 0
+        for change in 'echo >new' 'echo >>frame' ': <>frame' 'truncate -s0 frame' 'mkdir new' 'rm frame' 'mv frame new' 'ln frame new' \
+            'ln -s frame new' 'mkfifo new' 'chmod 0 frame' 'touch frame' 'setfattr -n user.a -v b frame' 'chattr +i frame'; do
+            said=$(sh -c "$change" 2>&1) && exit 1
+            case $said in *'Read-only file system'*) ;; *) echo "$change: $said"; exit 1 ;; esac
+        done
+        test "$(ls)" = frame; test "$(cat frame)" = pixels"#,
+    );
+}
+
+fn farm_with_a_frame(setup: Setup) -> Farm {
+    let farm = Farm::with(1, setup);
+    fs::write(farm.path(0, "frame"), "pixels").unwrap();
+    farm.unmount_all();
+    farm
+}
+
 #[test]
-fn a_volume_that_exists_on_an_unfit_disk_mounts_and_recovers_its_dead() {
+fn a_mount_refuses_what_mkfs_does_whether_alone_or_not_and_the_files_stay_within_reach() {
+    // With one registration, no node could mount in any way.
+    for (fault, lack) in &UNFIT[..UNFIT.len() - 1] {
+        for is_alone in [true, false] {
+            let farm = farm_with_a_frame(Setup::default());
+            let bystander = (!is_alone).then(|| farm.mount(1));
+            let resets = disk_stats(&farm)["total"]["resets"].clone();
+            tell_disk(&farm, &["faults", fault]);
+            expect_read_only(&farm, &[], &format!("lacks {lack}"));
+            assert!(is_alone || disk_stats(&farm)["total"]["resets"] == resets);
+            assert!(bystander.is_none_or(|node| !node.log().contains("lost the")));
+            farm.finish();
+        }
+    }
+}
+
+#[test]
+fn the_first_mount_tries_a_reset_if_the_disk_does_not_say_whether_it_has_one() {
+    let farm = farm_with_a_frame(Setup::default());
+    tell_disk(&farm, &["faults", "preempts_like_lio=true"]);
+    farm.mount(0);
+    let resets = disk_stats(&farm)["total"]["resets"].clone();
+    farm.mount(1);
+    assert_eq!(disk_stats(&farm)["total"]["resets"], resets);
+    farm.unmount_all();
+    tell_disk(&farm, &["faults", "refuses_resets=true"]);
+    expect_read_only(&farm, &[], "lacks LOGICAL UNIT RESET");
+    farm.finish();
+}
+
+#[test]
+fn lio_is_refused_with_several_portal_groups_or_a_given_name_and_freebsd_with_the_first() {
+    let named = ["--initiator-name", "iqn.2026-01.com.example:render17"];
+    for (target, setup, options, lack) in [
+        ("preempts_like_lio=true", two_controllers(), &[][..], "a single portal group"),
+        ("claims_freebsd=true", two_controllers(), &[], "a single portal group"),
+        ("preempts_like_lio=true", Setup::default(), &named, "a name for each session"),
+    ] {
+        let farm = farm_with_a_frame(setup);
+        tell_disk(&farm, &["faults", target]);
+        for command in ["check-disk", "mkfs"] {
+            farm.run([&[command, &farm.url(), "--force"], options].concat()).expect_refusal(lack);
+        }
+        expect_read_only(&farm, options, lack);
+        farm.finish();
+    }
+}
+
+#[test]
+fn an_array_that_ties_names_to_addresses_fails_the_check_and_the_second_machines_mount() {
+    const LACK: &str = "a login that ends a session from another address";
+    let farm = farm_with_a_frame(Setup { private_network: true, ..Setup::default() });
+    farm.mount(1);
+    farm.mount(0);
+    farm.unmount_all();
+    tell_disk(&farm, &["faults", "ties_names_to_addresses=true"]);
+    farm.run(["check-disk", &farm.url()]).expect_refusal(&format!("LACKS    {LACK}"));
+    farm.run(["check-disk", &farm.url(), "--also-from", "127.0.0.1"]).expect_refusal("another address");
+    farm.mount(1);
+    expect_read_only(&farm, &[], LACK);
+    farm.finish();
+}
+
+#[test]
+fn no_disk_passes_from_one_address_though_it_can_be_formatted_and_mounted() {
+    let farm = Farm::unformatted(Setup { private_network: true, ..Setup::default() });
+    let mut add_address = Command::new("ip");
+    add_address.args(["address", "add", "192.0.2.1/24", "dev", "lo"]);
+    farm.run_command(add_address).expect_success();
+    let url = farm.url().replace("0.0.0.0", "192.0.2.1");
+    farm.run(["check-disk", &url]).expect_refusal("give --also-from");
+    farm.run(["check-disk", &url, "--also-from", "198.51.100.1"])
+        .expect_refusal("no address of this machine");
+    assert!(farm.must(["check-disk", &url, "--also-from", "192.0.2.2"]).contains("is fit"));
+    farm.must(["mkfs", &url]);
+    farm.mount(0);
+    farm.finish();
+}
+
+#[test]
+fn a_volume_without_the_features_of_0_2_0_is_read_only_until_the_command_that_the_refusal_names() {
     let farm = Farm::new(0);
+    farm.clear_features();
+    farm.must(["features", "enable", &farm.url(), "racks"]);
+    let refused = farm.spawn(0, |_| {});
+    refused.wait_for_log("mount it with --read-only");
+    assert!(!refused.wait().success());
+    let log = refused.log();
+    let command = Vec::from_iter(log.split('`').nth(1).unwrap().split(' ').skip(1));
+    assert!(!command.contains(&"racks") && !command.contains(&"strong-sums"), "{command:?}");
+    farm.spawn(1, |mount| _ = mount.arg("--read-only")).wait_until_mounted();
+    farm.must(command);
+    fs::write(farm.mount(0).path("frame"), "pixels").unwrap();
+    assert_eq!(fs::read(farm.path(1, "frame")).unwrap(), b"pixels");
+    farm.finish();
+}
+
+#[test]
+fn no_remount_makes_such_a_volume_writable_not_even_after_a_takeover() {
+    let farm = Farm::new(0);
+    farm.mount(0);
+    farm.shell("printf pixels >0/frame");
+    farm.unmount_all();
+    farm.spawn(0, |mount| _ = mount.arg("--read-only")).wait_until_mounted();
+    farm.shell("mount -i -o remount,rw 0; touch 0/frame");
+    farm.unmount_all();
+
+    farm.clear_features();
+    let reader = farm.spawn(0, |mount| _ = mount.args(["--read-only", "--rejoin"]));
+    reader.wait_until_mounted();
+    expect_no_change_after_a_remount(&farm);
+    reader.signal_node(Signal::KILL);
+    wait_until("a successor", || reader.log().matches("lacks features").count() == 2);
+    expect_no_change_after_a_remount(&farm);
+    farm.finish();
+}
+
+#[test]
+fn a_reload_and_a_successor_go_on_with_an_alert() {
+    let farm = Farm::with(1, Setup { mount_options: vec!["--rejoin"], ..Setup::default() });
+    let node = farm.node(0);
+    tell_disk(&farm, &["faults", "buffers_like_lio=true"]);
+    for alerts in [1, 2] {
+        match alerts {
+            1 => {
+                drop(farm.must(["mount", &farm.url(), node.root().to_str().unwrap(), "--rejoin", "--reload"]))
+            }
+            _ => node.signal_node(Signal::KILL),
+        }
+        wait_until("an alert", || node.log().matches("write_back=false").count() == alerts);
+        farm.shell("echo pixels >0/frame");
+    }
+    farm.finish();
+}
+
+#[test]
+fn nodes_whose_disk_has_become_unfit_recover_their_dead() {
+    let farm = Farm::new(0);
+    let nodes = [0, 1].map(|index| farm.mount(index));
     tell_disk(
         &farm,
         &["faults", "refuses_resets=true", "refuses_takeovers=true", "declares_volatile_cache=true"],
     );
-    let nodes = [0, 1].map(|index| farm.mount(index));
     fs::write(nodes[0].path("frame"), "closed").unwrap();
 
     // The disk holds a write of the dead node, so that its guardian and its successor both come to fence it.
@@ -172,13 +348,14 @@ fn a_volume_that_exists_on_an_unfit_disk_mounts_and_recovers_its_dead() {
         nodes[0].kill();
     });
     tell_disk(&farm, &["faults", "slow_ranges=[]"]);
-    let successor = farm.mount(0);
+    let successor = farm.spawn(0, |mount| _ = mount.arg("--read-only"));
+    successor.wait_until_mounted();
     assert!([&nodes[1], &successor].iter().all(|node| fs::read(node.path("frame")).unwrap() == b"closed"));
     farm.finish();
 }
 
 #[test]
-fn and_outlasts_a_controller_that_dies_with_its_registrations() {
+fn and_outlast_a_controller_that_dies_with_its_registrations() {
     let farm = Farm::with(3, two_controllers());
     tell_disk(&farm, &["faults", "refuses_resets=true", "latency_us=2000"]);
     let (frames, is_over) = ([0; 3].map(AtomicUsize::new), AtomicBool::new(false));

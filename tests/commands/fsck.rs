@@ -3,8 +3,11 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 
+use super::scrub::flip;
 use crate::common::{Farm, allmend};
 use allmend_format::{BLOCK_BYTES, BlockAddr};
+use rustix::fs::AtFlags;
+use rustix::io::Errno;
 
 fn exit_code(farm: &Farm, flags: &[&str]) -> Option<i32> {
     farm.run(["fsck", &farm.url()].iter().chain(flags)).status.code()
@@ -89,6 +92,35 @@ fn root_can_remove_or_replace_a_damaged_file_while_the_volume_is_mounted() {
     farm.mount(0);
     assert_eq!(farm.shell("cat 0/lost+found/* 0/shot/*"), "kept\nagain\nnew\n");
     farm.finish();
+}
+
+/// The kernel takes most errors of a lookup for the end of the name.
+#[test]
+fn a_lookup_that_meets_damage_detaches_no_mount() {
+    let farm = Farm::new(2);
+    let inodes = farm.shell(
+        "echo mounted >source; mkdir 0/{bad,good}; touch 0/bad/file 0/good/{file,bare}; stat -c %i 0/bad 0/good/*",
+    );
+    let bad = fs::File::open(farm.path(1, "bad")).unwrap();
+    farm.shell("for dir in bad good; do mount --bind source 1/$dir/file; done; stat 1/good/bare");
+    farm.node(1).set_failpoints("fuse.lookup.begin hold");
+    let outcome = std::thread::scope(|scope| {
+        let walk = scope.spawn(|| rustix::fs::statat(&bad, "file", AtFlags::empty()).map(drop));
+        farm.node(1).wait_for_failpoint("fuse.lookup.begin");
+        // Node 1 forgets what it has cached of them.
+        farm.shell("touch 0/bad 0/bad/file 0/good/*");
+        farm.node(0).leave();
+        inodes.lines().for_each(|inode| flip(&farm, inode.parse().unwrap()));
+        farm.node(1).set_failpoints("");
+        walk.join().unwrap()
+    });
+    let said = farm.shell(
+        "for name in file bare; do setpriv --reuid 7000 cat 1/good/$name 2>&1 | sed 's/.*: //'; done || true",
+    );
+    let mounts = fs::read_to_string("/proc/thread-self/mountinfo").unwrap();
+    let is_mounted = |dir| mounts.contains(farm.path(1, format!("{dir}/file")).to_str().unwrap());
+    assert_eq!(["bad", "good"].map(is_mounted), [true; 2]);
+    assert_eq!((outcome, &said[..]), (Err(Errno::NOMEM), "mounted\nInput/output error\n"));
 }
 
 #[test]

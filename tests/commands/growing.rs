@@ -36,3 +36,12 @@ fn a_volume_that_nobody_has_mounted_grows_up_to_its_limit() {
     assert!(farm.mount(0).free_bytes() > 3 << 30);
     farm.finish();
 }
+
+#[test]
+fn a_default_volume_has_room_for_1024_nodes_and_mkfs_says_so() {
+    let mut farm = Farm::with(0, Setup { size: "200T", ..Setup::default() });
+    let made = farm.must(["mkfs", &farm.url(), "--force"]);
+    assert!(made.contains("256 slots with") && made.contains("to 1024 slots and about 3.1 PiB"), "{made}");
+    farm.enlarge_disk("201T");
+    farm.run(["grow", &farm.url(), "--slots", "1025"]).expect_refusal("to 1024 slots");
+}

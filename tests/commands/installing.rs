@@ -218,132 +218,6 @@ fn with_a_user(farm: &Farm, script: &str) -> Outcome {
     run_apart(farm, &script)
 }
 
-#[test]
-fn a_users_read_of_an_acl_ends_though_nobody_asks_for_the_mode_that_another_node_has_set() {
-    let script = r#"user ./allmend up --dir farm --size 1G >log 2>&1 &
-        until grep -qs Ctrl-C log; do kill -0 $! || { cat log; exit 1; }; sleep 0.05; done
-        timeout -s KILL 30 python3 -c 'import errno, os
-os.setgid(65534); os.setuid(65534); os.mkdir("farm/mnt/0/dir")
-held = os.open("farm/mnt/1/dir", 0); os.chmod("farm/mnt/0/dir", 0o700)
-try: os.getxattr(held, "system.posix_acl_access")
-except OSError as error: print(errno.errorcode[error.errno])'"#;
-    assert!(with_a_user(&Farm::empty(Setup::default()), script).expect_success().ends_with("ENODATA\n"));
-}
-
-#[test]
-fn an_ordinary_user_can_write_to_the_volume_that_up_made() {
-    let script = "user ./allmend up --dir farm --size 1G >log 2>&1 &
-        until grep -q Ctrl-C log; do kill -0 $! || { cat log; exit 1; }; sleep 0.05; done
-        refused 'one of your own' ./allmend mount $(cat farm/url) farm/mnt/0
-        user sh -ec 'echo hello >farm/mnt/0/greeting; cat farm/mnt/2/greeting'";
-    assert!(with_a_user(&Farm::empty(Setup::default()), script).expect_success().ends_with("hello\n"));
-}
-
-#[test]
-fn an_ordinary_users_mount_serves_nobody_else_whatever_fuse_conf_allows() {
-    let script = "echo user_allow_other >fuse.conf; mount --bind fuse.conf /etc/fuse.conf
-        user ./allmend up --nodes 1 --dir farm --size 1G >log 2>&1 &
-        until grep -q 'needs to run as root' log; do kill -0 $! || { cat log; exit 1; }; sleep 0.05; done
-        refused 'Permission denied' ls farm/mnt/0; user ls farm/mnt/0";
-    with_a_user(&Farm::empty(Setup::default()), script).expect_success();
-}
-
-/// Such a node has no file handles with which to reach its own inodes.
-#[test]
-fn an_ordinary_users_seek_finds_the_end_that_another_node_has_set() {
-    let script = r#"user ./allmend up --dir farm --size 1G >log 2>&1 &
-        until grep -q Ctrl-C log; do kill -0 $! || { cat log; exit 1; }; sleep 0.05; done
-        user perl -e 'open $cut, ">", "farm/mnt/1/file" and open $held, "<", "farm/mnt/0/file" or die;
-            for (9000, 5, 70000, 0) { truncate $cut, $_; print 0 + (sysseek($held, 0, 2) or die), " " }'"#;
-    assert!(
-        with_a_user(&Farm::empty(Setup::default()), script).expect_success().ends_with("9000 5 70000 0 ")
-    );
-}
-
-/// On an ordinary user's mounts, opens and closes a directory through one node, and counts how often `check` is wrong
-/// through another, after `prepare`. Other programs keep reading the directory's ACL there.
-///
-/// A stall of the machine can make a check outlast the lull: `and_even_if_that_programs_request_is_a_second_on_its_way` is
-/// about that. So a wrong one that ends a second after its `chmod` began gives way to two more rounds, but only if a
-/// witness on some processor lost half of that second too, 0.2 s of it at a stretch, and at most three times.
-fn misjudged_on_a_users_mount(prepare: &str, check: &str) -> String {
-    misjudged_with_failpoints("", "[0, 0o700] * 5", "1", prepare, check)
-}
-
-fn misjudged_with_failpoints(
-    failpoints: &str,
-    modes: &str,
-    lull: &str,
-    prepare: &str,
-    check: &str,
-) -> String {
-    let script = format!(
-        r#"echo '{failpoints}' >failpoints
-        user env ALLMEND_FAILPOINTS=/mnt/failpoints ./allmend up --dir farm --size 1G >log 2>&1 &
-        until grep -qs Ctrl-C log; do kill -0 $! || {{ cat log; exit 1; }}; sleep 0.05; done
-        python3 -c 'import ctypes, os, threading, time
-os.setgid(65534); os.setuid(65534); theirs, ours = "/mnt/farm/mnt/0/dir", "/mnt/farm/mnt/1/dir"
-os.mkdir(theirs); held = os.open(ours, 0)
-for _ in range(3):
-    if not os.fork():
-        while True:
-            try: os.getxattr(held, "system.posix_acl_access")
-            except OSError: pass
-os.close(held); {prepare}; wrong = excused = 0; modes = {modes}
-stalls = {{processor: [] for processor in os.sched_getaffinity(0)}}
-def witness(processor, woke):
-    os.sched_setaffinity(0, [processor])
-    while True:
-        time.sleep(0.05); before, woke = woke, time.monotonic()
-        stalls[processor].append((before + 0.05, woke))
-def stalled(began, ended):
-    lost = [[max(0, min(b, ended) - max(a, began)) for a, b in it] for it in stalls.values()]
-    return any(sum(it) >= 0.5 and max(it) > 0.2 for it in lost)
-for it in stalls: threading.Thread(target=witness, args=(it, time.monotonic()), daemon=True).start()
-for mode in modes:
-    began = time.monotonic(); os.chmod(theirs, mode)
-    for _ in range(2):
-        if {check} != bool(mode):
-            ended = time.monotonic(); time.sleep(1)
-            if ended - began >= {lull} and stalled(began, ended) and excused < 3:
-                excused += 1; modes += [0, 0o700]; os.write(2, b"a stall has excused a check\n")
-            else: wrong += 1
-        time.sleep(0.25); began = time.monotonic()
-print("misjudged", wrong)'"#
-    );
-    with_a_user(&Farm::empty(Setup::default()), &script).expect_success().trim().to_owned()
-}
-
-#[test]
-fn an_ordinary_users_mount_goes_by_the_mode_that_another_node_has_set() {
-    assert_eq!(misjudged_on_a_users_mount("pass", "os.access(ours, os.R_OK)"), "misjudged 0");
-    let let_node_trace_us = "os.chdir(ours); ctypes.CDLL(None).prctl(4, 1, 0, 0, 0)";
-    assert_eq!(misjudged_on_a_users_mount(let_node_trace_us, r#"os.path.exists("..")"#), "misjudged 0");
-}
-
-#[test]
-fn so_it_does_in_the_working_directory_of_a_program_that_its_node_may_not_trace() {
-    assert_eq!(misjudged_on_a_users_mount("os.chdir(ours)", r#"os.path.exists("..")"#), "misjudged 0");
-}
-
-#[test]
-fn and_also_if_the_mode_changes_while_the_node_looks_at_a_reader_of_the_acl() {
-    let (slow, check) =
-        ("fuse.acl.before_look sleep:20\nfuse.getattr.begin sleep:40", r#"os.path.exists("..")"#);
-    assert_eq!(
-        misjudged_with_failpoints(slow, "[0, 0o700] * 2", "1", "os.chdir(ours)", check),
-        "misjudged 0"
-    );
-}
-
-#[test]
-fn and_even_if_that_programs_request_is_a_second_on_its_way() {
-    allmend_env::known_race("a-users-mount-goes-by-an-old-mode", "misjudged", || {
-        let (slow, check) = ("fuse.getattr.begin sleep:1200", r#"os.path.exists("..")"#);
-        assert_eq!(misjudged_with_failpoints(slow, "[0]", "1e9", "os.chdir(ours)", check), "misjudged 0");
-    });
-}
-
 /// Runs `script` with a volume, where `start COMMAND...` waits until the node has mounted, `crash` kills it,
 /// and `replaced` expects one mount on `own`, which works.
 fn with_remounts(script: &str) {
@@ -361,25 +235,28 @@ fn with_remounts(script: &str) {
 }
 
 #[test]
-fn a_users_dead_mount_outlasts_a_failed_attempt_and_is_then_replaced() {
+fn a_dead_mount_outlasts_a_failed_attempt_and_is_then_replaced() {
     with_remounts(
-        "mount=\"setpriv --reuid nobody --regid nogroup --clear-groups $mount\"
-        start $mount own; crash
-        refused 127.0.0.1:1 user ./allmend mount iscsi://127.0.0.1:1 own
-        refused 'not connected' user stat -f own
-        start $mount own/; replaced user",
+        "start $mount own; crash
+        refused 127.0.0.1:1 ./allmend mount iscsi://127.0.0.1:1 own
+        refused 'not connected' stat -f own
+        start $mount own/; replaced",
     );
 }
 
-/// `RLIMIT_NPROC` does not bind root. The job needs a notification, calls of the node's own, and looks at its thread.
+/// `RLIMIT_NPROC` does not bind root, so a library refuses the threads.
+/// The job needs a notification, calls of the node's own, and looks at its thread.
 #[test]
 fn a_node_that_can_start_no_more_threads_goes_on_serving() {
     with_remounts(
-        r#"start $mount own; chmod 777 own; kill $node; wait $node
-        mount="setpriv --reuid nobody --regid nogroup --clear-groups $mount"; install -d -o nobody other
-        start $mount other; start $mount own --writable-mappings
-        user prlimit --pid $node --nproc=1
-        user timeout -s KILL 60 python3 -c 'import mmap, os
+        r#"gcc -shared -fPIC -D_GNU_SOURCE -include dlfcn.h -include unistd.h -o limit.so -xc - <<<'
+            int pthread_create(void *id, void *how, void *run, void *with) {
+                int (*real)(void *, void *, void *, void *) = dlsym(RTLD_NEXT, "pthread_create");
+                return access("/mnt/no-threads", F_OK) ? real(id, how, run, with) : 11;
+            }'
+        mkdir other; start $mount other; start env LD_PRELOAD=/mnt/limit.so $mount own --writable-mappings
+        grep -q limit.so /proc/$node/maps; touch no-threads
+        timeout -s KILL 60 python3 -c 'import mmap, os
 fd = os.open("own/file", os.O_CREAT | os.O_RDWR); os.write(fd, b"old bytes")
 mapping, other = mmap.mmap(fd, 3), os.open("other/file", os.O_RDWR)
 mapping[:] = b"new"; assert os.pread(other, 3, 0) == b"new"
@@ -389,13 +266,12 @@ assert (mapping[:], os.lseek(fd, 0, os.SEEK_END)) == (b"cut", 3)'
     );
 }
 
-/// Fails if a user's node uses its mount, after `setup`, while it saves stores. Each use could make `fusermount3 -u` fail.
-fn save_a_users_stores(setup: &str) {
+/// Each use could make `umount` fail.
+#[test]
+fn a_node_that_saves_stores_never_uses_its_mount() {
     // The mapping goes through a second mount. `MNT_EXPIRE` unmounts the first if nobody has used it since the last try.
-    with_remounts(&format!(
-        r#"{setup}
-        start $mount own; chmod 777 own; kill $node; wait $node
-        start setpriv --reuid nobody --regid nogroup --clear-groups $mount own --writable-mappings
+    with_remounts(
+        r#"start $mount own --writable-mappings; chmod 777 own
         mkdir second; mount --bind own second
         python3 -c 'import ctypes, mmap, os, sys, time
 (stored, has_stored), (looked, has_looked) = os.pipe(), os.pipe()
@@ -405,26 +281,8 @@ if not os.fork():
 os.close(has_stored); os.read(stored, 1)
 expire = lambda: ctypes.CDLL(None).umount2(b"own", 4)
 expire(); time.sleep(1); was_used = expire(); os.close(has_looked); assert os.wait()[1] == 0
-sys.exit("the node has used its mount" if was_used else 0)'"#
-    ));
-}
-
-#[test]
-fn a_users_node_that_saves_stores_never_uses_its_mount() {
-    let mut probe = Command::new("setpriv");
-    probe.args("--reuid nobody --regid nogroup --clear-groups unshare --user --mount true".split(' '));
-    if !probe.status().unwrap().success() {
-        return allmend_env::skipped("an ordinary user may have no namespaces here");
-    }
-    save_a_users_stores("");
-}
-
-#[test]
-fn nor_does_it_where_users_may_have_no_namespaces() {
-    allmend_env::known_race("own-syncfs-made-umount-fail", "the node has used its mount", || {
-        // The kernel gives none to a process whose root is covered.
-        save_a_users_stores("mount --rbind / /");
-    });
+sys.exit("the node has used its mount" if was_used else 0)'"#,
+    );
 }
 
 #[test]
@@ -454,10 +312,13 @@ fn mount_replaces_a_dead_mount_in_every_namespace_that_shows_it() {
 
 #[test]
 fn whoever_cannot_mount_is_told_what_to_do_before_the_disk_is_touched() {
-    let script = "mkdir roots; install -d -o nobody own; mount='./allmend mount iscsi://127.0.0.1:1'
-        refused 'directory of your own' user $mount roots
-        refused 'use sudo' user $mount own --suid
-        chmod 600 /dev/fuse; refused 'mode 666' user $mount own
+    let script = "install -d -o nobody own; mount='./allmend mount iscsi://127.0.0.1:1'
+        for flag in '' --rejoin; do refused 'as root; use sudo' user $mount own $flag; done
+        refused 'as root; use sudo' user ./allmend up --dir own/farm; [ ! -e own/farm ]
+        refused 'mount on the host' unshare --map-root-user --mount $mount own
+        for it in SYS_ADMIN SYS_PTRACE DAC_READ_SEARCH; do
+            refused \"needs CAP_$it; .* --cap-add $it\" setpriv --bounding-set -$it --inh-caps -$it $mount own
+        done
         rm /dev/fuse; refused 'modprobe fuse' $mount own";
     with_a_user(&Farm::empty(Setup::default()), script).expect_success();
 }
@@ -467,6 +328,14 @@ fn a_secret_in_the_url_is_refused_and_not_repeated() {
     let outcome = Farm::empty(Setup::default()).run(["status", "iscsi://farm:correct-horse@127.0.0.1"]);
     assert!(!outcome.output.contains("horse"), "{outcome:?}");
     outcome.expect_refusal("--chap-file");
+}
+
+#[test]
+fn the_unit_checks_its_file_and_holds_up_no_login() {
+    let file = UNIT.lines().find_map(|line| line.strip_prefix("EnvironmentFile=")).unwrap();
+    assert!(UNIT.contains(&format!("\nExecStartPre=/usr/bin/allmend check-config {file}\n")));
+    // Its start has no time limit, and logins follow remote-fs.target.
+    assert!(!UNIT.lines().any(|line| line.starts_with("Before=")));
 }
 
 /// The test plays systemd's part, by the unit's own settings.

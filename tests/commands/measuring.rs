@@ -36,7 +36,7 @@ fn another_file_system_is_measured_alternately_and_drawn_beside_allmend() {
 
 #[test]
 fn closing_a_small_file_is_counted_to_wait_for_its_data_and_then_its_commit() {
-    let printed = measure("--mount-args --count-waits -- -w private --rate 200 -d 1s");
+    let printed = measure("--mount-args --count-waits\t--buffered -- -w private --rate 200 -d 1s");
     let flush = printed.lines().find(|line| line.starts_with("flush")).expect(&printed);
     assert!(matches!(flush.split_whitespace().nth(2), Some("1" | "2")), "{printed}");
 }

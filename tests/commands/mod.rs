@@ -2,15 +2,18 @@
 
 mod as_typed;
 mod check_disk;
+mod check_node;
 mod disk;
 mod fsck;
 mod growing;
 mod installing;
+mod luns;
 mod measuring;
 mod mounting;
 mod other_target;
 mod quotas;
 mod scrub;
+mod snapshots;
 mod status;
 mod torture;
 mod trash;

@@ -18,6 +18,9 @@ use allmend_iscsi::{Chap, Options};
 /// The guest's LIO holds no write for so long. A node leaves a lost portal group only after this time.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// No setting shortens a fence's wait for the writes behind a lost portal group.
+const FENCE_WAIT: Duration = Duration::from_secs(180);
+
 fn frame(number: usize) -> Vec<u8> {
     contents(number as u64, 100 + number % 7 * 3000)
 }
@@ -34,8 +37,8 @@ fn setting(name: &str) -> String {
     std::env::var(name).unwrap_or_else(|_| panic!("set {name}"))
 }
 
-/// Enables or disables one of the array's two portal groups, and sets its ALUA state.
-fn switch(group: usize, is_enabled: bool, access_state: u8) {
+/// Enables or disables one of the array's two portal groups, and sets its ALUA state. Further targets go by their names.
+fn switch(group: impl std::fmt::Display, is_enabled: bool, access_state: u8) {
     let mut stream = TcpStream::connect(setting("ALLMEND_TEST_SWITCH")).unwrap();
     writeln!(stream, "{group} {} {access_state}", u8::from(is_enabled)).unwrap();
     assert_eq!(io::read_to_string(stream).unwrap(), "done\n");
@@ -48,6 +51,7 @@ fn a_volume_survives_a_kill_and_fences_a_paused_writer() {
 }
 
 /// The node is killed, and the paused one fenced, while one group is away. The paused one wakes to both.
+/// The second group is added while the volume is mounted, since `mkfs` and mounts refuse two.
 #[test]
 #[ignore = "needs another target, with two portal groups"]
 fn so_it_does_while_each_of_two_portal_groups_goes_away_in_turn() {
@@ -64,8 +68,12 @@ fn so_it_does_while_each_of_two_portal_groups_goes_away_in_turn() {
         wait_until("every node to be registered in one portal group", || has_paths(1));
     };
     [1, 2].into_iter().for_each(|group| switch(group, true, OPTIMIZED));
+    farm.run(["mkfs", &farm.url(), "--force", "--chap-file", &setting("ALLMEND_TEST_CHAP")])
+        .expect_refusal("a single portal group");
+    switch(2, false, OPTIMIZED);
     live_through(&farm, |moment| match moment {
         Moment::AtWork(wait_for_frames) => {
+            restore(2);
             for (is_enabled, state) in
                 [(false, OPTIMIZED), (true, STANDBY), (true, TRANSITIONING), (false, OPTIMIZED)]
             {
@@ -78,11 +86,17 @@ fn so_it_does_while_each_of_two_portal_groups_goes_away_in_turn() {
             }
             switch(1, false, OPTIMIZED);
         }
+        Moment::Killed => {
+            std::thread::sleep(FENCE_WAIT);
+            let has_replayed = (0..3).any(|index| farm.node(index).log().contains("replaying its journal"));
+            assert!(!has_replayed, "the lost group's writes were not waited out");
+        }
         Moment::Paused => {
             restore(1);
             switch(2, false, OPTIMIZED);
         }
         Moment::Fenced => restore(2),
+        Moment::AtRest => switch(2, false, OPTIMIZED),
     });
 }
 
@@ -119,6 +133,28 @@ fn writes_in_flight_on_a_portal_group_that_goes_away_are_outwaited_before_the_ot
         assert!(disk.stats().resets <= disk.stats().failovers);
         disk.unregister().await.unwrap();
     });
+}
+
+/// Each has a write cache. The odd ones have their own names for a product, as targetcli gives them.
+/// Their CHAP user is an IQN without a colon, and their secret has one.
+#[test]
+#[ignore = "needs LIO"]
+fn a_fileio_store_with_a_write_cache_is_refused_and_a_block_store_is_not() {
+    switch("cached", true, OPTIMIZED);
+    for (lun, is_fileio) in [true, true, false, false].into_iter().enumerate() {
+        let farm = Farm::on_disk(format!("{}/{lun}", setting("ALLMEND_TEST_CACHED_DISKS")));
+        let made = farm.run([
+            "mkfs",
+            &farm.url(),
+            "--force",
+            "--slots",
+            "2",
+            "--chap-file",
+            &setting("ALLMEND_TEST_CHAP"),
+        ]);
+        if is_fileio { made.expect_refusal("write_back=false") } else { drop(made.expect_success()) }
+    }
+    switch("cached", false, OPTIMIZED);
 }
 
 /// Crashes the target's machine, and waits until it serves the lasting disk.
@@ -160,8 +196,10 @@ fn reboots_of_the_target_cost_no_mount_and_call_for_no_fsck() {
 enum Moment<'a> {
     /// With the means to wait for more work to be done.
     AtWork(&'a dyn Fn()),
+    Killed,
     Paused,
     Fenced,
+    AtRest,
 }
 
 fn live_through(farm: &Farm, at: impl Fn(Moment)) {
@@ -205,6 +243,7 @@ fn live_through(farm: &Farm, at: impl Fn(Moment)) {
         wait_for_frames();
         at(Moment::AtWork(&wait_for_frames));
         nodes[3].kill();
+        at(Moment::Killed);
         wait_for_frames();
 
         // It stops with a write to the scene in its hands, which only the target can refuse.
@@ -225,6 +264,7 @@ fn live_through(farm: &Farm, at: impl Fn(Moment)) {
         assert_eq!(renderers.map(|renderer| renderer.join().unwrap().is_ok()), [true, true, false]);
     });
 
+    at(Moment::AtRest);
     let fresh = mount(3);
     assert!(fs::read(fresh.path("scene")).unwrap() == [b'3'; 1 << 16], "a fenced node wrote");
     for &number in confirmed.lock().unwrap().iter() {

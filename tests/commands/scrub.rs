@@ -30,7 +30,7 @@ fn with_frames(count: u64) -> Farm {
     farm
 }
 
-fn flip(farm: &Farm, inode: u64) {
+pub fn flip(farm: &Farm, inode: u64) {
     let (disk, offset) = (farm.dir().join("disk"), BlockAddr(inode).offset() + 200);
     farm.must(["disk", "flip", "--dir", disk.to_str().unwrap(), &offset.to_string(), "3"]);
 }

@@ -34,6 +34,16 @@ fn the_promises_hold_through_a_kill_a_pause_a_partition_and_a_disk_crash() {
 }
 
 #[test]
+fn so_they_do_on_three_luns_of_which_one_crashes_one_holds_writes_through_a_fence_and_one_is_added() {
+    torture(&["--luns", "3", "--faults", "disk-crash,held-write,add-lun,kill"]);
+}
+
+#[test]
+fn so_they_do_amid_snapshots() {
+    torture(&["--snapshots", "--faults", "kill,disk-crash"]);
+}
+
+#[test]
 fn so_they_do_with_writable_mappings() {
     torture(&["--writable-mappings", "--faults", "kill,pause,partition,disk-crash"]);
 }

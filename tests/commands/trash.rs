@@ -27,12 +27,9 @@ fn describe(farm: &Farm, node: usize) -> String {
 
 /// Runs `script` in the directory of mounts, with `trash` for the command, and `as UID` for running it as a user.
 fn sh(farm: &Farm, script: &str) -> Outcome {
-    let prelude = r#"exec 9<"$0"; trash() { "$0" trash "$@"; }
+    let prelude = r#"trash() { "$0" trash "$@"; }
         as() { setpriv --reuid $1 --regid $1 --clear-groups /proc/self/fd/9 "${@:2}"; }"#;
-    let mut command = std::process::Command::new("bash");
-    command.args(["-euc", &format!("{prelude}\n{script}"), env!("CARGO_BIN_EXE_allmend")]);
-    command.current_dir(farm.dir().join("mnt"));
-    farm.run_command(command)
+    farm.with_program(&format!("{prelude}\n{script}"))
 }
 
 fn remove_kill_and_restore(frames: u64) {

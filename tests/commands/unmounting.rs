@@ -93,6 +93,18 @@ fn umount_returns_only_when_the_last_changes_are_durable() {
 
 #[test]
 fn the_unmount_helper_waits_for_a_commit_by_itself() {
+    unmount_helper_waits_for_a_commit(r#"sh -c "$0" helper "$1" --fake"#);
+}
+
+#[test]
+fn also_for_a_mount_in_another_namespace() {
+    unmount_helper_waits_for_a_commit(
+        r#"unshare -m sh -c 'umount -icl "$1"; sh -c "$0" helper "$1" --fake -N "$2"' "$0" "$1" /proc/$PPID/ns/mnt"#,
+    );
+}
+
+/// The `script` gets the helper's text and the mount.
+fn unmount_helper_waits_for_a_commit(script: &str) {
     let farm = Farm::new(0);
     let node = farm.spawn(0, |command| _ = command.arg("--oldest-kernel"));
     node.wait_until_mounted();
@@ -104,8 +116,7 @@ fn the_unmount_helper_waits_for_a_commit_by_itself() {
     node.wait_for_failpoint("fuse.confirm.begin");
     // The `mkdir` keeps the mount busy, and `--fake` leaves out only the unmount itself.
     let mut helper = Command::new("sh");
-    helper.args(["-c", include_str!("../../packaging/umount.fuse.allmend"), "helper"]);
-    helper.arg(node.root()).arg("--fake");
+    helper.args(["-c", script, include_str!("../../packaging/umount.fuse.allmend")]).arg(node.root());
     let helper = farm.start(helper);
     assert_eq!(helper.wait_for_exit(Duration::from_secs(1)), None, "{}", helper.log());
     node.clear_failpoints();

@@ -43,6 +43,50 @@ fn while_busy(nodes: usize, work: impl Fn(usize) + Sync, check: impl FnOnce()) {
 }
 
 #[test]
+fn top_shows_how_slow_the_disk_is_even_in_an_idle_cluster() {
+    let farm = Farm::new(2);
+    farm.must(["disk", "faults", "--dir", &format!("{}/disk", farm.dir().display()), "latency_us=20000"]);
+    let is_slow = |node: &Value| {
+        ["disk_read_seconds", "disk_write_seconds"].iter().all(|it| node["load"][it].as_f64() >= Some(0.02))
+    };
+    wait_until("both nodes to tell", || top(&farm)["nodes"].as_array().unwrap().iter().all(is_slow));
+    let text = farm.must(["top", &farm.url()]);
+    let line = text.lines().find(|line| line.starts_with("disk: ") && line.contains("slowest node")).unwrap();
+    let times: Vec<f64> = line.split(' ').filter_map(|word| word.parse().ok()).collect();
+    assert!(times.len() == 3 && times.iter().all(|ms| *ms >= 20.0), "{text}");
+    farm.finish();
+}
+
+#[test]
+fn top_says_whether_calls_wait_for_the_disk_or_for_a_lock() {
+    let farm = Farm::with(2, Setup { mount_options: vec!["--fence-after", "2m"], ..Setup::default() });
+    let wait_for_cause = |cause| {
+        wait_until(cause, || {
+            let text = farm.must(["top", &farm.url()]);
+            text.lines().any(|line| line.starts_with("waiting: ") && line.contains(&format!(" for {cause} ")))
+        });
+    };
+    let set_latency =
+        |latency| farm.must(["disk", "faults", "--dir", &format!("{}/disk", farm.dir().display()), latency]);
+    let file = File::create(farm.path(0, "frame")).unwrap();
+    set_latency("latency_us=20000");
+    let write = |_| file.write_all_at(b"new", 0).and_then(|()| file.sync_all()).unwrap();
+    while_busy(1, write, || wait_for_cause("disk"));
+
+    set_latency("latency_us=0");
+    let other = File::open(farm.path(1, "frame")).unwrap();
+    write(0);
+    farm.node(0).pause();
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert_eq!(std::io::read_to_string(other).unwrap(), "new"));
+        wait_for_cause("lock");
+        farm.node(0).resume();
+    });
+    drop(file);
+    farm.finish();
+}
+
+#[test]
 fn top_names_a_file_and_a_directory_that_nodes_contend_for() {
     let farm = Farm::new(2);
     farm.shell("mkdir 0/shots 0/queue; touch 0/shots/log");
@@ -129,8 +173,8 @@ fn top_names_the_busiest_jobs_of_one_user_with_their_commands_and_files() {
     farm.shell(
         "mkdir 0/assets; head -c 1M /dev/urandom >0/assets/wood.tx; cp 0/assets/wood.tx 0/assets/moss.tx",
     );
-    let reader = "import os, sys\nf = os.open(sys.argv[1], 0)\nwhile True: os.pread(f, 4096, 0)";
-    let script = "while :; do dd if=$0 of=/dev/null bs=16k status=none; done";
+    let reader = "import os, sys\nf = os.open(sys.argv[1], os.O_DIRECT)\nwhile True: os.pread(f, 4096, 0)";
+    let script = "while :; do dd if=$0 of=/dev/null bs=16k iflag=nocache status=none; done";
     let mut jobs = [("python3", reader, "assets/wood.tx"), ("sh", script, "assets/moss.tx")]
         .into_iter()
         .enumerate()
@@ -301,9 +345,9 @@ fn promtool_accepts_the_metrics_and_every_alert_rests_on_one_and_has_advice() {
     fs::write(farm.dir().join("queries"), queries.to_string().replace("$__rate_interval", "1m")).unwrap();
     promtool(&farm, &format!("check rules {}/queries", farm.dir().display()));
 
-    let advice = fs::read_to_string(format!("{PACKAGING}/../docs/operations.md")).unwrap();
+    let advice = fs::read_to_string(format!("{PACKAGING}/../docs/troubleshooting.md")).unwrap();
     for alert in words(&rules, "Allmend") {
-        assert!(advice.contains(&alert), "operations.md does not mention {alert}");
+        assert!(advice.contains(&alert), "troubleshooting.md does not mention {alert}");
     }
     farm.finish();
 }

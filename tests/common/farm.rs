@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, Once};
 use std::time::Duration;
 
 use allmend_rig::network::{cut_command, keep_command};
-use allmend_rig::{Cluster, Launcher, WRITABLE_MAPPINGS, clear_mounts, tethered};
+use allmend_rig::{BUFFERED, Cluster, Launcher, WRITABLE_MAPPINGS, clear_mounts, tethered};
 
 use super::network::{self, DISK_ADDRESS};
 use super::process::FarmLauncher;
@@ -30,6 +30,8 @@ pub struct Setup {
     pub mount_options: Vec<&'static str>,
     /// Whether its nodes have `--writable-mappings`, but for those with `--oldest-kernel`, which cannot.
     pub writable_mappings: bool,
+    /// Whether they have `--buffered`, without which a crash has next to nothing to lose. Its variable overrides the default.
+    pub buffered: bool,
     /// Whether all its processes run in a network of their own, whose links can be [cut](Farm::cut).
     pub private_network: bool,
     /// After this long every process is killed, which turns a hung call into a failed one.
@@ -47,6 +49,7 @@ impl Default for Setup {
             disk_options: Vec::new(),
             mount_options: Vec::new(),
             writable_mappings: false,
+            buffered: std::env::var_os(BUFFERED).is_none(),
             private_network: false,
             time_limit: Duration::from_secs(180),
             first_release: None,
@@ -178,6 +181,21 @@ impl Farm {
         impostor
     }
 
+    /// Makes a new volume one of the oldest kind, for the nodes that join it from now on.
+    pub fn clear_features(&self) {
+        allmend_env::block_on(async {
+            let disk =
+                allmend_iscsi::connect(&self.url().parse().unwrap(), Default::default()).await.unwrap();
+            let mut superblock = allmend_fs::read_superblock(&disk).await.unwrap();
+            superblock.features = Default::default();
+            disk.register(7).await.unwrap();
+            for offset in [0, superblock.copy_addr().offset()] {
+                disk.write(offset, superblock.encode()).await.unwrap();
+            }
+            disk.unregister().await.unwrap();
+        });
+    }
+
     /// Kills the disk, and starts it again with a larger size.
     pub fn enlarge_disk(&mut self, size: &'static str) {
         self.disk().kill();
@@ -189,6 +207,12 @@ impl Farm {
     pub fn node(&self, index: usize) -> Arc<Node> {
         let nodes = self.nodes.lock().unwrap();
         nodes.iter().rev().find(|node| node.0 == index).expect("the node was started").1.clone()
+    }
+
+    /// Kills the watchdog of a node without `--rejoin`.
+    pub fn kill_watchdog(&self, index: usize) {
+        let pid = self.node(index).pid();
+        self.shell(&format!("kill -9 $(cat /proc/{pid}/task/{pid}/children)"));
     }
 
     /// `path` as node `index` sees it.
@@ -229,6 +253,7 @@ impl Farm {
                 command.args(["--listen", &format!("{}:0", network::address(index))]);
             }
             command.envs(self.setup.writable_mappings.then_some((WRITABLE_MAPPINGS, "true")));
+            command.envs(self.setup.buffered.then_some((BUFFERED, "true")));
             adjust(command.args(&self.setup.mount_options));
             if command.get_args().any(|it| it == "--oldest-kernel") {
                 command.env_remove(WRITABLE_MAPPINGS);
@@ -276,6 +301,14 @@ impl Farm {
         let mut command = Command::new("bash");
         command.args(["-euo", "pipefail", "-c", script]).current_dir(self.dir.join("mnt"));
         self.run_command(command).expect_success()
+    }
+
+    /// Runs `script` in the directory of mounts. The program is `$0`, and for any user `/proc/self/fd/9`.
+    pub fn with_program(&self, script: &str) -> Outcome {
+        let mut command = Command::new("bash");
+        command.args(["-euc", &format!("exec 9<\"$0\"\n{script}"), env!("CARGO_BIN_EXE_allmend")]);
+        command.current_dir(self.dir().join("mnt"));
+        self.run_command(command)
     }
 
     /// Has every running node leave cleanly.

@@ -17,6 +17,7 @@ mod mapping;
 pub mod network;
 mod node;
 mod process;
+pub mod releases;
 
 use std::time::{Duration, Instant};
 
@@ -60,6 +61,12 @@ pub fn has_linux(version: [u32; 2]) -> bool {
     release.split(['.', '-']).map_while(|part| part.parse::<u32>().ok()).take(2).ge(version)
 }
 
+/// The options with which a mount's writes are cut after 256 pages, whatever this machine allows.
+pub fn options_for_cut_writes() -> Vec<&'static str> {
+    let limit = std::fs::read_to_string("/proc/sys/fs/fuse/max_pages_limit");
+    Vec::from_iter(limit.is_ok_and(|it| it.trim() != "256").then_some("--oldest-kernel"))
+}
+
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(2, usize::from)
 }
@@ -101,9 +108,20 @@ pub fn waits_for_lock(thread: std::num::NonZeroI32) -> bool {
     std::fs::read_to_string(format!("/proc/self/task/{thread}/stat")).is_ok_and(|stat| stat.contains(") D "))
 }
 
+/// The path that `/proc` shows for `open`, which asks no node.
+pub fn path_of(open: &std::fs::File) -> std::path::PathBuf {
+    std::fs::read_link(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(open))).unwrap()
+}
+
 /// Where the file at `path` begins on the disk. The volume must be unmounted, and the file have several blocks there.
 pub fn first_block_of(farm: &Farm, path: &str) -> allmend_format::BlockAddr {
     let inode = farm.must(["inspect", &farm.url(), "inode", path]);
     let extent = inode.split_once("from its block 0: blocks ").unwrap().1;
     allmend_format::BlockAddr(extent.split(|it: char| !it.is_ascii_digit()).next().unwrap().parse().unwrap())
+}
+
+/// A descriptor for reading that bypasses the page cache.
+pub fn open_direct(path: &std::path::Path) -> std::io::Result<std::fs::File> {
+    use std::os::unix::fs::OpenOptionsExt;
+    std::fs::File::options().read(true).custom_flags(libc::O_DIRECT).open(path)
 }

@@ -3,11 +3,15 @@
 use std::fs;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use rustix::mount::{UnmountFlags, unmount};
 use serde_json::Value;
 
-use super::{Process, Signal, wait_for};
+use super::{Process, Signal, wait_for, wait_until};
+
+/// Keeps a node from starting write-backs by the clock.
+const NO_SAVING: &str = "fuse.stores.before_round hold";
 
 pub struct Node {
     pub(super) process: Process,
@@ -51,6 +55,32 @@ impl Node {
     /// Removes its failpoints, and resumes it if one has stopped it.
     pub fn clear_failpoints(&self) {
         self.load_failpoints("", || self.resume());
+    }
+
+    /// Sets these `failpoints`, and keeps the node from starting write-backs by the clock until they are replaced.
+    ///
+    /// A store dirties its page first, and is made only when its thread is back from the kernel. If a write-back begins in
+    /// between, the store waits for it. So a test that holds up write-backs, and waits for a store, must first call this.
+    pub fn hold_background_saves(&self, failpoints: &str) {
+        self.lift_dirty_limit();
+        let holds = || self.log().matches("failpoint fuse.stores.before_round\n").count();
+        let before = holds();
+        self.set_failpoints(&format!("{NO_SAVING}\n{failpoints}"));
+        wait_until("the saves to be held", || holds() > before);
+    }
+
+    /// Some kernels allow a new mount no dirty page, so that a store may start its own write-back (`balance_dirty_pages`).
+    pub fn lift_dirty_limit(&self) {
+        let device = rustix::fs::stat(&self.mount).unwrap().st_dev;
+        let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+        let suffix = if major == 0 { "" } else { "-fuseblk" };
+        // A container may have no `/sys` that can be written to.
+        _ = fs::write(format!("/sys/class/bdi/{major}:{minor}{suffix}/strict_limit"), "0");
+    }
+
+    /// The same, and any write-back that a call or a drop of pages starts is held before it reaches the file system.
+    pub fn hold_write_backs(&self) {
+        self.hold_background_saves("fuse.write_mapped.before_write hold");
     }
 
     fn load_failpoints(&self, table: &str, nudge: impl Fn()) {
@@ -101,6 +131,19 @@ impl Node {
         let fresh = self.mount.with_extension("fresh");
         fs::create_dir(&fresh).unwrap();
         fs::rename(fresh, &self.mount).unwrap();
+    }
+
+    /// `kill -9`, for a node that may fail to exit. Its connection is ended either way, so that the test does not hang.
+    #[track_caller]
+    pub fn kill_and_expect_exit(&self) {
+        self.signal(Signal::KILL);
+        let began = Instant::now();
+        while self.exit_status().is_none() && began.elapsed() < Duration::from_secs(30) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        let has_ended = self.exit_status().is_some();
+        _ = unmount(self.root(), UnmountFlags::FORCE);
+        assert!(has_ended, "it is still there");
     }
 
     /// Leaves cleanly, by `SIGTERM`.

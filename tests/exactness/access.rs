@@ -14,7 +14,7 @@ use rustix::fs::{self as sys, Access, AtFlags, CWD, FileType, Gid, OFlags, Renam
 use rustix::io::{Errno, Result};
 use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities, set_keep_capabilities};
 
-use super::rig::{Kind, become_user, judge_users_on, set_mode, tries};
+use super::rig::{Kind, become_user, judge_on, set_mode, tries};
 use super::rights::times;
 use crate::common::in_parallel;
 
@@ -214,12 +214,12 @@ pub fn call_as_user(what: &str, top: &Path) -> Result<()> {
     Caller { user: USER, groups: &[], capabilities: CapabilitySet::empty() }.make(*call, top)
 }
 
-/// An overlay differs from a plain file system, so the model is an overlay too. Half the trees start in the lower layer.
+/// An overlay differs from a plain file system, so the model is an overlay too.
 #[test]
 fn an_overlay_on_the_volume_allows_and_refuses_what_a_local_one_would() {
     let farm = crate::common::Farm::new(1);
     farm.shell(
-        "mkdir ../local; mount -t tmpfs none ../local; mkdir {0,../local}/{lower,upper,work} ../{real,model}",
+        "mkdir ../local; mount -t tmpfs none ../local; mkdir -p {0,../local}/lower ../local/{real,model}/{upper,work} ../{real,model}",
     );
     let [volume, local, real, model] = ["mnt/0", "local", "real", "model"].map(|it| farm.dir().join(it));
     if set(&local, "user.old", b"1").and(set(&local, ACCESS_ACL, &acl([7; 6]))).is_err() {
@@ -228,13 +228,13 @@ fn an_overlay_on_the_volume_allows_and_refuses_what_a_local_one_would() {
     }
     let cases = 0..tries(400, 20_000);
     for (case, base) in cases.clone().flat_map(|case| [(case, &volume), (case, &local)]) {
-        let top = base.join(format!("{}/{case}", ["lower", "upper"][case / CALLS.len() % 2]));
+        let top = base.join(format!("lower/{case}"));
         plant(&top, case as u64, || {});
         // The kernel learns the mode that an ACL has brought only when it is asked, and an overlay does not ask.
         describe(&top);
     }
     farm.shell(
-        "lay() { mount -t overlay none ../$2 -o lowerdir=$1/lower,upperdir=$1/upper,workdir=$1/work,index=off,metacopy=off; }
+        "lay() { mount -t overlay none ../$2 -o lowerdir=$1/lower,upperdir=../local/$2/upper,workdir=../local/$2/work,index=off,metacopy=off; }
         lay 0 real; lay ../local model",
     );
     let differences = Vec::from_iter(cases.filter_map(|case| {
@@ -260,7 +260,7 @@ fn every_caller_is_allowed_and_refused_what_a_local_file_system_would() {
             "the temporary directory has no ACLs or extended attributes to compare with",
         );
     }
-    judge_users_on(&[Kind::Ordinary, Kind::OldestKernel], 2, |rig| {
+    judge_on(&[Kind::Ordinary, Kind::OldestKernel], 2, |rig| {
         for case in 0..tries(400, 20_000) {
             let rng = &mut SmallRng::seed_from_u64(case as u64);
             let ((what, call), caller, seed) = (CALLS[case % CALLS.len()], Caller::draw(rng), rng.random());

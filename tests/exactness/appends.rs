@@ -15,7 +15,8 @@ use rustix::fs::{AtFlags, FallocateFlags, StatxFlags, fallocate, statx};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 
 use super::foreign::hold;
-use super::rig::{Kind, PAGE, confine, read_write};
+use super::refusals::{farm_whose_first_node_cannot_trace, farm_whose_first_node_cannot_trace_with};
+use super::rig::{PAGE, read_write};
 use crate::common::{Farm, Mapping, Setup, wait_until};
 
 fn append(path: &Path, bytes: &[u8]) {
@@ -323,6 +324,10 @@ fn a_busy_io_uring_can_overwrite_what_another_node_is_adding() {
     });
 }
 
+fn farm_that_cuts_writes() -> Farm {
+    Farm::with(2, Setup { mount_options: crate::common::options_for_cut_writes(), ..Setup::default() })
+}
+
 /// The other node appends between the first of the call's three requests and the second.
 fn append_inside(farm: &Farm, call: impl FnOnce(&[IoSlice<'_>]) + Send) -> String {
     let node = farm.node(0);
@@ -340,7 +345,7 @@ fn append_inside(farm: &Farm, call: impl FnOnce(&[IoSlice<'_>]) + Send) -> Strin
 
 #[test]
 fn an_append_of_many_segments_is_not_torn_by_another_nodes() {
-    let farm = Farm::new(2);
+    let farm = farm_that_cuts_writes();
     let mut log = File::options().append(true).create(true).open(farm.path(0, "log")).unwrap();
     let found = append_inside(&farm, |parts| assert_eq!(log.write_vectored(parts).unwrap(), 600));
     assert_eq!(found, "a".repeat(600) + "b");
@@ -434,14 +439,14 @@ fn an_append_by_flag_whose_buffer_changes_meanwhile_is_written_once() {
     append_by_flag(&log, b"a");
     let change = |last: &File| last.write_all_at(b"z", 0).unwrap();
     append_while_the_buffer_changes(&farm, &log, change, |count| assert_eq!(count, 600));
-    assert_eq!(fs::read_to_string(farm.path(1, "log")).unwrap(), "a".repeat(600) + "z");
+    assert_eq!(fs::read_to_string(farm.path(1, "log")).unwrap(), "a".repeat(601));
     drop((log, reader));
     farm.finish();
 }
 
 #[test]
 fn an_append_that_goes_where_a_short_one_ended_is_written() {
-    let farm = Farm::new(2);
+    let farm = farm_that_cuts_writes();
     let log = File::options().append(true).create(true).open(farm.path(0, "log")).unwrap();
     let take_away = |last: &File| last.set_len(0).unwrap();
     append_while_the_buffer_changes(&farm, &log, take_away, |count| {
@@ -483,7 +488,7 @@ os.writev(os.open(sys.argv[2], os.O_WRONLY | os.O_CREAT | os.O_APPEND), [b'a'] *
 
 #[test]
 fn a_first_append_by_flag_of_many_segments_is_not_torn() {
-    let farm = Farm::new(2);
+    let farm = farm_that_cuts_writes();
     let log = File::create(farm.path(0, "log")).unwrap();
     let found = append_inside(&farm, |parts| _ = pwritev2(&log, parts, 0, ReadWriteFlags::APPEND).unwrap());
     assert_eq!(found, "a".repeat(600) + "b", "the log");
@@ -491,7 +496,7 @@ fn a_first_append_by_flag_of_many_segments_is_not_torn() {
 
 #[test]
 fn a_write_of_many_segments_at_an_offset_is_not_torn() {
-    let farm = Farm::new(2);
+    let farm = farm_that_cuts_writes();
     let mut log = File::create(farm.path(0, "log")).unwrap();
     let found = append_inside(&farm, |parts| assert_eq!(log.write_vectored(parts).unwrap(), 600));
     assert_eq!(found, "a".repeat(600) + "b");
@@ -499,16 +504,52 @@ fn a_write_of_many_segments_at_an_offset_is_not_torn() {
 
 #[test]
 fn a_write_of_many_segments_from_a_shared_mapping_is_not_torn() {
-    known_bug("scattered-write-is-torn", "the log", || {
-        let (farm, source) = (Farm::new(2), tempfile::tempfile().unwrap());
-        source.write_all_at(b"a", 0).unwrap();
-        let (mut log, mapping) = (File::create(farm.path(0, "log")).unwrap(), Mapping::new(&source, 1, true));
-        // SAFETY: only the kernel reads it, and the mapping outlives the call.
-        #[allow(unsafe_code)]
-        let part = IoSlice::new(unsafe { std::slice::from_raw_parts(mapping.address(), 1) });
-        let found = append_inside(&farm, |_| _ = log.write_vectored(&[part; 600]).unwrap());
-        assert_eq!(found, "a".repeat(600) + "b", "the log");
-    });
+    let (farm, source) = (farm_that_cuts_writes(), tempfile::tempfile().unwrap());
+    source.write_all_at(b"a", 0).unwrap();
+    let (mut log, mapping) = (File::create(farm.path(0, "log")).unwrap(), Mapping::new(&source, 1, true));
+    // SAFETY: only the kernel reads it, and the mapping outlives the call.
+    #[allow(unsafe_code)]
+    let part = IoSlice::new(unsafe { std::slice::from_raw_parts(mapping.address(), 1) });
+    let found = append_inside(&farm, |_| _ = log.write_vectored(&[part; 600]).unwrap());
+    assert_eq!(found, "a".repeat(600) + "b", "the log");
+}
+
+/// Prints the results of vectored writes by AIO, by a ring and from a mapping of the volume, and then the file's size.
+const WRITES_THAT_CANNOT_BE_FETCHED: &str = "import ctypes, mmap, os, struct, sys
+count, length = map(int, sys.argv[1:])
+call, long, at = ctypes.CDLL(None).syscall, ctypes.c_long, ctypes.addressof
+log, data = os.open('0/log', os.O_WRONLY | os.O_CREAT | os.O_TRUNC), mmap.mmap(-1, 1 << 20)
+segments = (long * (2 * count))(*[at(ctypes.c_char.from_buffer(data)) + 1, length] * count)
+context, event = long(), (long * 4)()
+block = ctypes.create_string_buffer(struct.pack('16xHhIQQq16x', 8, 0, log, at(segments), count, 0))
+assert call(206, 1, ctypes.byref(context)) == 0 and call(209, context, 1, ctypes.byref(long(at(block)))) == 1
+call(208, context, 1, 1, event, None)
+layout = (ctypes.c_uint32 * 30)()
+ring = call(425, 1, layout)
+queues, entries = mmap.mmap(ring, 4096), mmap.mmap(ring, 64, offset=0x10000000)
+entries[:28] = struct.pack('BBHiQQI', 2, 0, 0, log, 0, at(segments), count)
+struct.pack_into('I', queues, layout[11], 1)
+call(426, ring, 1, 1, 1, None, None)
+source = memoryview(mmap.mmap(os.open('0/source', os.O_RDONLY), 0, mmap.MAP_PRIVATE))
+try: mapped = os.writev(log, [source[1:1 + length]] * count)
+except OSError as error: mapped = -error.errno
+print(event[2], struct.unpack_from('Qi', queues, layout[25])[1], mapped, os.stat('1/log').st_size)";
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn a_write_of_many_segments_that_cannot_be_kept_whole_fails_and_a_large_one_goes_on() {
+    let farm = farm_that_cuts_writes();
+    fs::write(farm.path(0, "source"), [1; 17 * PAGE]).unwrap();
+    for (shape, expected) in [
+        (["600", "1"], "-22 -22 -22 0"),
+        (["256", "1"], "256 256 256 256"),
+        (["16", "65536"], "1048576 1048576 1048576 1048576"),
+    ] {
+        let mut python = std::process::Command::new("python3");
+        python.args(["-c", WRITES_THAT_CANNOT_BE_FETCHED]).args(shape).current_dir(farm.dir().join("mnt"));
+        assert_eq!(farm.run_command(python).expect_success().trim(), expected);
+    }
+    farm.finish();
 }
 
 #[test]
@@ -528,7 +569,7 @@ for round in range(40):
 
 #[test]
 fn a_killed_node_leaves_no_half_of_an_append_of_many_segments() {
-    let farm = Farm::new(2);
+    let farm = farm_that_cuts_writes();
     let (node, mut options) = (farm.node(0), File::options());
     let mut log =
         options.append(true).create(true).custom_flags(libc::O_SYNC).open(node.path("log")).unwrap();
@@ -542,20 +583,19 @@ fn a_killed_node_leaves_no_half_of_an_append_of_many_segments() {
 }
 
 #[test]
-fn an_append_by_flag_goes_behind_another_nodes_append_though_its_caller_cannot_be_traced() {
-    known_bug("append-by-flag-overwrote-appends", "the log", || {
-        let farm = farm_whose_first_node_cannot_trace();
-        let log = File::create(farm.path(0, "log")).unwrap();
-        append_during(&farm, "fuse.write.begin", b"a", || append_by_flag(&log, b"b"));
-        assert_eq!(fs::read(farm.path(1, "log")).unwrap(), b"ab", "the log");
-    });
-}
-
-fn farm_whose_first_node_cannot_trace() -> Farm {
-    let farm = Farm::new(0);
-    farm.spawn(0, |command| confine(Kind::NoPtrace, command)).wait_until_mounted();
-    farm.mount(1);
-    farm
+fn an_untraced_write_of_many_segments_fails_and_leaves_no_piece() {
+    let farm = farm_whose_first_node_cannot_trace_with(&crate::common::options_for_cut_writes());
+    fs::write(farm.path(1, "log"), [b'-'; 600]).unwrap();
+    for appends in [false, true] {
+        let log = File::options().write(true).append(appends).open(farm.path(0, "log")).unwrap();
+        assert_eq!(rustix::io::writev(&log, &[IoSlice::new(b"a"); 600]), Err(Errno::IO));
+        assert_eq!(fs::read(farm.path(1, "log")).unwrap(), [b'-'; 600]);
+    }
+    farm.node(0).wait_for_log("may not trace");
+    let log = read_write(&farm.path(0, "log"));
+    assert_eq!(rustix::io::writev(&log, &[IoSlice::new(b"a"); 255]), Ok(255));
+    drop(log);
+    farm.finish();
 }
 
 #[test]
@@ -569,20 +609,20 @@ fn an_untraced_append_by_flag_overwrites_nothing_in_a_log_and_plain_writes_go_on
     });
     let found = (outcome, contents());
     assert!([(Err(Errno::IO), "ab".into()), (Ok(1), "abc".into())].contains(&found), "{found:?}");
-    log.write_all_at(b"de", 1).unwrap();
+    read_write(&farm.path(0, "log")).write_all_at(b"de", 1).unwrap();
     assert_eq!(contents(), "ade");
-    let mut save = File::create(farm.path(0, "log")).unwrap();
-    for part in [b"f", b"g"] {
-        append_during(&farm, "fuse.write.begin", b"x", || save.write_all(part).unwrap());
-    }
-    assert_eq!(contents(), "fg");
-    // An archive's header is filled in afterwards.
-    save.write_all_at(b"h", 0).unwrap();
-    append_during(&farm, "fuse.write.begin", b"x", || save.write_all(b"i").unwrap());
-    append_during(&farm, "fuse.setattr.begin", b"x", || save.set_len(3).unwrap());
-    assert_eq!(contents(), "hgi");
-    drop((log, save));
+    drop(log);
     farm.finish();
+}
+
+#[test]
+fn nor_does_it_in_an_empty_file() {
+    let farm = farm_whose_first_node_cannot_trace();
+    let log = File::create(farm.path(0, "log")).unwrap();
+    append_during(&farm, "fuse.write.begin", b"a", || {
+        assert_eq!(pwritev2(&log, &[IoSlice::new(b"b")], 0, ReadWriteFlags::APPEND), Err(Errno::IO))
+    });
+    assert_eq!(fs::read(farm.path(1, "log")).unwrap(), b"a");
 }
 
 #[test]
@@ -598,6 +638,50 @@ fn an_untraced_write_from_a_bad_address_cuts_nothing_off() {
     assert_eq!(fs::read(farm.path(1, "log")).unwrap(), b"a");
     drop(log);
     farm.finish();
+}
+
+#[test]
+fn nor_does_it_cut_a_file_that_was_empty() {
+    let farm = farm_whose_first_node_cannot_trace();
+    fs::write(farm.path(0, "log"), "").unwrap();
+    let log = File::options().write(true).custom_flags(libc::O_DIRECT).open(farm.path(0, "log")).unwrap();
+    append_during(&farm, "fuse.setattr.begin", b"a", || {
+        assert_eq!(write_by_aio(&log, None, 1 << 30), Err(Errno::FAULT))
+    });
+    assert_eq!(fs::read(farm.path(1, "log")).unwrap(), b"a");
+    for _ in 0..2 {
+        File::create(farm.path(0, "log")).unwrap();
+        assert_eq!(fs::read(farm.path(1, "log")).unwrap(), b"");
+    }
+    drop(log);
+    farm.finish();
+}
+
+/// It may have `RWF_NOAPPEND`.
+#[test]
+fn an_untraced_append_fails_only_if_another_nodes_has_overtaken_it() {
+    let farm = farm_whose_first_node_cannot_trace();
+    let log = File::options().append(true).create(true).open(farm.path(0, "log")).unwrap();
+    append_during(&farm, "fuse.write.begin", b"a", || {
+        assert_eq!(rustix::io::write(&log, b"x"), Err(Errno::IO))
+    });
+    farm.node(0).wait_for_log("may not trace");
+    (&log).write_all(b"b").unwrap();
+    append(&farm.path(1, "log"), b"c");
+    (&log).write_all(b"d").unwrap();
+    assert_eq!(fs::read(farm.path(1, "log")).unwrap(), b"abcd");
+    drop(log);
+    farm.finish();
+}
+
+#[test]
+fn an_untraced_append_by_flag_lands_in_no_hole() {
+    let farm = farm_whose_first_node_cannot_trace();
+    let log = File::create(farm.path(0, "log")).unwrap();
+    append_during(&farm, "fuse.write.begin", b"\0", || {
+        assert_eq!(pwritev2(&log, &[IoSlice::new(b"b")], 0, ReadWriteFlags::APPEND), Err(Errno::IO))
+    });
+    assert_eq!(fs::read(farm.path(1, "log")).unwrap(), b"\0");
 }
 
 #[test]

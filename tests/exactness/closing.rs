@@ -1,10 +1,11 @@
 //! A descriptor that has been closed keeps nobody from its file, though its read-ahead is still under way.
 
 use std::fs;
+use std::process::Command;
 
 use allmend_disk::control::Control;
 
-use crate::common::{Farm, Mapping};
+use crate::common::{Farm, Mapping, wait_until};
 
 /// It reads through so many of its pages that the kernel reads ahead: half a MiB for each argument.
 const TOOL: &str = "
@@ -13,11 +14,17 @@ const TOOL: &str = "
         for (int at = 0; at < (count - 1) << 19; at += 4096) table[at];
     }";
 
-/// Runs `script` in Python on a slow disk, beside a `tool` of which `link` is another name.
-fn on_a_slow_disk(script: &str) {
+/// Two nodes, and a `tool` of which `link` is another name.
+fn farm_with_tool() -> Farm {
     let farm = Farm::new(2);
     fs::write(farm.dir().join("tool.c"), TOOL).unwrap();
     farm.shell("gcc -o ../tool ../tool.c; cp ../tool 0/; ln 0/tool 0/link; sync 0/tool");
+    farm
+}
+
+/// Runs `script` in Python on a slow disk, beside those names.
+fn on_a_slow_disk(script: &str) {
+    let farm = farm_with_tool();
     let disk = Control::new(farm.dir().join("disk"));
     let delay = |microseconds: u32| {
         disk.change_faults([("latency_us".to_owned(), microseconds.into())].into_iter().collect()).unwrap();
@@ -47,6 +54,54 @@ os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_WILLNEED)
 os.close(fd)
 subprocess.run(["./link"], check=True)"#,
     );
+}
+
+#[test]
+fn a_program_can_be_written_though_its_read_ahead_outlives_it_by_a_second() {
+    for name in ["0/link", "1/tool"] {
+        let farm = farm_with_tool();
+        // It waits for the first fills, and not for the last.
+        farm.node(0).set_failpoints("fuse.fill.begin sleep:1500 8");
+        farm.shell(&format!("0/tool on; : >>{name}"));
+        farm.node(0).clear_failpoints();
+        farm.finish();
+    }
+}
+
+/// Kills `script` while it waits for a page on node 0. The node answers that request, and stays busy with it.
+fn kill_during_fill(farm: &Farm, script: &str) {
+    farm.node(0).set_failpoints("fuse.fill.begin hold");
+    let mut job = Command::new("bash").args(["-c", script]).current_dir(farm.path(0, "")).spawn().unwrap();
+    farm.node(0).wait_for_failpoint("fuse.fill.begin");
+    job.kill().unwrap();
+    job.wait().unwrap();
+    wait_until("the fill to be abandoned", || farm.node(0).counter("/fuse/calls_abandoned") > 0);
+}
+
+#[test]
+fn a_killed_program_can_be_written_while_its_node_still_reads_for_it() {
+    let farm = farm_with_tool();
+    kill_during_fill(&farm, "exec ./tool");
+    farm.shell(": >>0/tool; : >>0/link; : >>1/tool");
+    farm.node(0).clear_failpoints();
+    farm.finish();
+}
+
+#[test]
+fn a_program_can_be_started_while_a_node_still_reads_for_its_killed_writer() {
+    let farm = farm_with_tool();
+    let script = "import mmap; mmap.mmap(0, 0, mmap.MAP_PRIVATE)[12 << 20]";
+    kill_during_fill(&farm, &format!("exec python3 -c '{script}' <>tool"));
+    farm.shell("1/tool");
+    let (node, link) = (farm.node(0), farm.path(0, "link"));
+    let reads = node.counter("/fuse/calls/read");
+    let start = std::thread::spawn(|| Command::new(link).status());
+    wait_until("the start to need a page", || {
+        start.is_finished() || node.counter("/fuse/calls/read") > reads
+    });
+    node.clear_failpoints();
+    assert!(start.join().unwrap().unwrap().success());
+    farm.finish();
 }
 
 #[test]

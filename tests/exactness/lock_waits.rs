@@ -6,18 +6,16 @@ use std::fs::{self, File};
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::thread;
 
-use allmend_env::known_bug;
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::Errno;
 
-use super::rig::{Kind, PAGE, confine, read_write};
+use super::rig::{PAGE, read_write};
 use crate::common::{Farm, Mapping, wait_until};
 
 /// The outcome of a wait during which its own descriptor or a copy is closed, and whether the file is locked afterwards.
-fn wait_beside_a_close(kind: Kind, closes_its_own: bool) -> (Result<(), Errno>, bool) {
-    let farm = Farm::with_writable_mappings(1);
-    let node = farm.spawn(1, |command| confine(kind, command));
-    node.wait_until_mounted();
+fn wait_beside_a_close(closes_its_own: bool) -> (Result<(), Errno>, bool) {
+    let farm = Farm::with_writable_mappings(2);
+    let node = farm.node(1);
     fs::write(farm.path(0, "file"), []).unwrap();
     let waiter = read_write(&node.path("file"));
     // Like a copy in another process, this keeps the kernel's file, so no `RELEASE` ends its locks.
@@ -44,21 +42,12 @@ fn wait_beside_a_close(kind: Kind, closes_its_own: bool) -> (Result<(), Errno>, 
 
 #[test]
 fn a_wait_whose_descriptor_is_closed_leaves_no_lock() {
-    for kind in [Kind::Ordinary, Kind::NoPtrace] {
-        assert_eq!(wait_beside_a_close(kind, true), (Err(Errno::BADF), false), "{kind:?}");
-    }
+    assert_eq!(wait_beside_a_close(true), (Err(Errno::BADF), false));
 }
 
 #[test]
 fn a_wait_outlasts_the_close_of_a_copy_of_its_descriptor() {
-    assert_eq!(wait_beside_a_close(Kind::Ordinary, false), (Ok(()), true));
-}
-
-#[test]
-fn a_wait_outlasts_the_close_of_a_copy_though_the_node_cannot_see_its_caller() {
-    known_bug("a-lock-outlived-a-close-during-its-wait", "it was refused", || {
-        assert_eq!(wait_beside_a_close(Kind::NoPtrace, false), (Ok(()), true), "it was refused");
-    });
+    assert_eq!(wait_beside_a_close(false), (Ok(()), true));
 }
 
 #[test]

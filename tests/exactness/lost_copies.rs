@@ -84,3 +84,21 @@ for spare in 0, 100:
     farm.shell(&format!("python3 -c \"{script}\""));
     farm.finish();
 }
+
+/// A look at the page through a descriptor that bypasses the cache waited for that very write-back, for 3 s.
+#[test]
+fn an_msync_does_not_wait_for_the_look_at_its_page() {
+    let farm = Farm::with_writable_mappings(1);
+    fs::write(farm.path(0, "file"), [0; 5 * PAGE]).unwrap();
+    let mapping = Mapping::new(&read_write(&farm.path(0, "file")), 5 * PAGE, true);
+    let mut times = [0, 1, 2, 3, 4].map(|page| {
+        let began = std::time::Instant::now();
+        mapping.set(page * PAGE, 1);
+        mapping.sync();
+        began.elapsed()
+    });
+    times.sort();
+    assert!(times[2].as_secs() < 1, "{times:?}");
+    drop(mapping);
+    farm.finish();
+}

@@ -1,25 +1,22 @@
 //! A race for a name has one winner, and the others get an error that a local file system could give.
 
 use std::fs::{self, File};
-use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::sync::Barrier;
 use std::time::Duration;
 
 use allmend_torture::calls::{has_io_uring, rename_by_io_uring};
-use rustix::fs::{Access, AtFlags, CWD, OFlags, RenameFlags, renameat_with};
+use rustix::fs::{Access, CWD, OFlags, RenameFlags, renameat_with};
 use rustix::io::{Errno, Result};
 
-use super::rig::{
-    Kind, become_user, beside, judge, judge_confined, judge_on, judge_users, set_mode, stagger, tries,
-};
-use crate::common::{in_parallel, wait_until};
+use super::rig::{become_user, beside, judge, judge_users, set_mode, stagger, tries};
+use crate::common::in_parallel;
 
 /// Three nodes claim each frame by the same rename. A frame is a file, a file with a second name, a symbolic link or
 /// a directory.
 fn claim_frames(rename: fn(&Path, &Path) -> Result<()>) {
     const NODES: usize = 3;
-    judge_confined(NODES, |rig| {
+    judge_users(NODES, |rig| {
         let frames = tries(240, 20_000);
         ["todo", "taken", "spare"].iter().for_each(|dir| fs::create_dir(rig.path(0, dir)).unwrap());
         for frame in 0..frames {
@@ -137,47 +134,4 @@ fn a_directory_that_is_being_replaced_is_always_found() {
 #[test]
 fn a_symbolic_link_that_is_being_replaced_is_always_followed() {
     look_while_replacing(|path| std::os::unix::fs::symlink("/dev/null", path).unwrap());
-}
-
-#[test]
-fn a_caller_outside_its_nodes_container_may_enter_an_open_directory_that_was_removed_elsewhere() {
-    judge_on(&[Kind::PidNamespace], 2, |rig| {
-        crate::common::unseen(|| {
-            // The first keeps its directory. The second does not, since no node sees it.
-            let held = [("open", OFlags::RDONLY), ("place", OFlags::PATH)].map(|(name, flags)| {
-                fs::create_dir(rig.path(0, name)).unwrap();
-                rustix::fs::open(rig.path(1, name), flags, 0.into()).unwrap()
-            });
-            let place = format!("/proc/thread-self/fd/{}", held[1].as_raw_fd());
-            let may_enter = || {
-                held.each_ref().map(|dir| rustix::fs::accessat(dir, ".", Access::EXEC_OK, AtFlags::empty()))
-            };
-            rig.check_eq(may_enter(), [Ok(()); 2], "access");
-            if rig.kind == Kind::PidNamespace {
-                fs::remove_dir(rig.path(0, "open")).unwrap();
-                fs::remove_dir(rig.path(0, "place")).unwrap();
-                wait_until("the second directory to be freed", || {
-                    rustix::fs::getxattr(&place, "user.none", &mut [0; 1][..]) == Err(Errno::STALE)
-                });
-                rig.check_eq(may_enter(), [Ok(()); 2], "access after the removal");
-            }
-        })
-    });
-}
-
-/// Such a node reaches an inode by a lookup in the root, which the removal has locked.
-#[test]
-fn the_removal_of_an_open_link_in_the_root_does_not_wait_for_itself() {
-    let farm = crate::common::Farm::new(1);
-    let node = farm.spawn(1, |command| super::rig::confine(Kind::NoHandles, command));
-    node.wait_until_mounted();
-    let quickest = (0..3).map(|round| {
-        farm.shell(&format!("touch 1/file; ln 1/file 1/kept{round}"));
-        let _open = File::open(node.path("file")).unwrap();
-        let began = std::time::Instant::now();
-        farm.shell("unlink 1/file");
-        began.elapsed()
-    });
-    assert!(quickest.min() < Some(Duration::from_secs(4)));
-    farm.finish();
 }

@@ -5,10 +5,11 @@
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::time::{Duration, Instant};
 
 use super::foreign::hold;
 use super::rig::{PAGE, read_write};
-use crate::common::{ControlBlock, Farm, Mapping};
+use crate::common::{ControlBlock, Farm, Mapping, Node, wait_until};
 
 /// One page that node 0 has mapped and stored to, and that node 1 has open.
 struct Scene {
@@ -22,7 +23,10 @@ impl Scene {
     const STORED_AT: usize = 1000;
 
     fn new() -> Self {
-        let farm = Farm::with_writable_mappings(3);
+        Self::on(Farm::with_writable_mappings(3))
+    }
+
+    fn on(farm: Farm) -> Self {
         fs::write(farm.path(2, "source"), "pixels").unwrap();
         fs::write(farm.path(0, "target"), [0; PAGE]).unwrap();
         let (here, there) =
@@ -44,8 +48,21 @@ fn stored_byte(file: &File) -> u8 {
     byte[0]
 }
 
+fn says_that_it_reports(node: &Node) -> bool {
+    let said = node.wait_for_log("bytes that are read into a shared mapping can be lost");
+    said.contains("this kernel lets the node report that")
+}
+
 fn read_into_mapping(meanwhile: impl FnOnce(&Scene)) -> Scene {
     let scene = Scene::new();
+    if !says_that_it_reports(&scene.farm.node(0)) {
+        // It could miss the loss if the page's first write-back overlapped the drop.
+        scene.mapping.sync();
+    }
+    read_into(scene, meanwhile)
+}
+
+fn read_into(scene: Scene, meanwhile: impl FnOnce(&Scene)) -> Scene {
     let (source, address) = (File::open(scene.farm.path(2, "source")).unwrap(), scene.mapping.address());
     // SAFETY: the start of the mapping, which nothing else uses.
     #[allow(unsafe_code)]
@@ -79,11 +96,57 @@ fn expect_reported(meanwhile: impl FnOnce(&Scene)) {
     scene.finish();
 }
 
+/// The worst case: the page is to be dropped before the node has seen its first write-back.
+#[test]
+fn a_mount_says_truly_whether_its_kernel_lets_it_report_a_lost_read() {
+    let farm = Farm::with_writable_mappings(3);
+    let (node, reports) = (farm.node(0), says_that_it_reports(&farm.node(0)));
+    node.hold_background_saves("");
+    let scene = read_into(Scene::on(farm), |scene| {
+        node.set_failpoints("fuse.write_mapped.arrived hold\nfuse.recall.before_pages sleep:1");
+        let (began, has_arrived) = (Instant::now(), || node.log().contains("fuse.write_mapped.arrived"));
+        wait_until("a write-back", || has_arrived() || began.elapsed() > Duration::from_secs(2));
+        std::thread::scope(|scope| {
+            if !has_arrived() {
+                // The kernel has cleaned the page by itself.
+                scope.spawn(|| scene.mapping.set(Scene::STORED_AT, 2));
+            }
+            node.wait_for_failpoint("fuse.write_mapped.arrived");
+            scope.spawn(|| File::open(scene.farm.path(1, "target")).unwrap());
+            node.wait_for_failpoint("fuse.recall.before_pages");
+            // Where the drop waits for the write-back, nothing shows that it has begun.
+            std::thread::sleep(Duration::from_millis(200));
+            wait_until("the page to go", || reports || !scene.mapping.is_cached(0));
+            node.clear_failpoints();
+        });
+    });
+    // Where the page has gone, only an earlier write-back of the kernel's own can have left a witness.
+    assert!(scene.mapping.try_sync().is_err() || !reports, "it is confirmed");
+    assert!(!is_kept(&scene));
+    scene.finish();
+}
+
+/// The node's `splice` of a page that has gone has the lock of its pipe, while it waits for the node's own refusal.
+#[test]
+fn a_node_that_is_killed_with_its_watchdog_exits_though_it_is_looking_for_a_lost_page() {
+    let farm = Farm::with_writable_mappings(3);
+    let node = farm.node(0);
+    farm.kill_watchdog(0);
+    node.hold_background_saves("");
+    let scene = Scene::on(farm);
+    scene.mapping.sync();
+    let _scene = read_into(scene, |scene| drop(Mapping::new(&scene.here, PAGE, false)));
+    // The first request is a read-ahead, for which the wait ends with the kill.
+    node.set_failpoints("fuse.own_call.before_refusal hold 1");
+    node.wait_for_failpoint("fuse.own_call.before_refusal");
+    node.kill_and_expect_exit();
+}
+
 #[test]
 fn a_lost_read_fails_an_unlock_though_the_node_has_found_it_before() {
     let scene = read_into_mapping(|scene| drop(Mapping::new(&scene.here, PAGE, false)));
     scene.here.lock().unwrap();
-    crate::common::wait_until("a sync to fail", || scene.there.sync_all().is_err());
+    wait_until("a sync to fail", || scene.there.sync_all().is_err());
     assert!(scene.here.unlock().is_err());
     scene.here.lock().and_then(|()| scene.here.unlock()).expect("only the first fails");
     assert!(scene.mapping.try_sync().is_err());
@@ -125,7 +188,7 @@ fn a_lost_read_is_reported_though_much_else_is_written_back_meanwhile() {
         drop(Mapping::new(&scene.here, PAGE, false));
         others.extend(["a", "b", "c"].map(|name| stored_to(&scene.farm, name, 3000)));
         // The node has made room by then.
-        std::thread::sleep(std::time::Duration::from_secs(1));
+        std::thread::sleep(Duration::from_secs(1));
     });
     assert!(scene.mapping.try_sync().is_err(), "it is confirmed");
 }
@@ -200,7 +263,7 @@ fn a_lost_read_is_reported_though_many_small_files_are_mapped() {
 #[test]
 fn a_lost_read_comes_to_fail_another_nodes_sync_too() {
     let scene = read_into_mapping(|scene| drop(Mapping::new(&scene.here, PAGE, false)));
-    crate::common::wait_until("a sync to fail", || scene.there.sync_all().is_err());
+    wait_until("a sync to fail", || scene.there.sync_all().is_err());
     assert!(scene.mapping.try_sync().is_err());
     scene.finish();
 }

@@ -7,7 +7,7 @@ use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
 
 use super::foreign::build;
 use super::rig::Kind::{Local, Ordinary};
-use super::rig::{PAGE, as_user, judge_mapped_on, judge_users_on, read_write, set_mode};
+use super::rig::{PAGE, as_user, judge_mapped_on, judge_on, read_write, set_mode};
 use crate::common::{Farm, Mapping};
 
 const CAPABILITIES: &str = "security.capability";
@@ -39,7 +39,7 @@ fn capabilities_outlast_the_write_back_of_an_earlier_store_but_not_a_write() {
 
 #[test]
 fn capabilities_outlast_a_strangers_refused_chown_but_not_his_truncate() {
-    judge_users_on(&[Ordinary, Local], 1, |rig| {
+    judge_on(&[Ordinary, Local], 1, |rig| {
         let path = rig.path(0, "tool");
         fs::write(&path, "code").unwrap();
         for (mode, is_being_written) in [(0o4755, false), (0o4777, false), (0o2755, false), (0o4755, true)] {

@@ -5,16 +5,18 @@ use std::os::unix::fs::{MetadataExt, chown, fchown};
 
 use allmend_env::known_bug;
 use rustix::fs::{self as sys, FallocateFlags, XattrFlags};
+use rustix::io::Errno;
 
-use super::rig::{Kind, as_user, confine, judge_users_on, read_write, set_mode};
-use crate::common::Farm;
+use super::refusals::farm_whose_first_node_cannot_trace;
+use super::rig::{Kind, as_user, judge_on, read_write, set_mode};
+use crate::common::{Farm, wait_until};
 
 const OWNER: u32 = 7001;
 const STRANGER: u32 = 7002;
 
 #[test]
 fn a_sticky_bit_that_another_node_has_cleared_protects_no_attribute() {
-    judge_users_on(&[Kind::Ordinary, Kind::OldestKernel], 2, |rig| {
+    judge_on(&[Kind::Ordinary, Kind::OldestKernel], 2, |rig| {
         let dir = rig.path(0, "dir");
         fs::create_dir(&dir).unwrap();
         for _ in 0..3 {
@@ -29,7 +31,7 @@ fn a_sticky_bit_that_another_node_has_cleared_protects_no_attribute() {
 
 #[test]
 fn a_chown_that_names_nobody_clears_the_set_id_bits_or_is_refused() {
-    judge_users_on(&[Kind::Ordinary, Kind::OldestKernel], 1, |rig| {
+    judge_on(&[Kind::Ordinary, Kind::OldestKernel], 1, |rig| {
         let path = rig.path(0, "program");
         fs::write(&path, []).unwrap();
         chown(&path, Some(OWNER), Some(OWNER)).unwrap();
@@ -58,60 +60,68 @@ fn a_chown_that_names_nobody_clears_the_set_id_bits_or_is_refused() {
     });
 }
 
+fn allow_raw_sockets(file: &File) {
+    let raw_sockets = [0x0200_0001_u32, 1 << 13, 0, 0, 0].map(u32::to_le_bytes).concat();
+    sys::fsetxattr(file, "security.capability", &raw_sockets, XattrFlags::empty()).unwrap();
+}
+
 #[test]
-fn a_chown_that_names_nobody_is_known_for_one_though_the_node_cannot_see_its_caller() {
-    let farm = Farm::new(0);
-    let node = farm.spawn(0, |command| confine(Kind::NoPtrace, command));
-    node.wait_until_mounted();
-    let path = node.path("program");
+fn a_hidden_chown_that_names_nobody_fails_only_while_the_file_is_open_for_writing() {
+    let farm = farm_whose_first_node_cannot_trace();
+    let path = farm.path(0, "program");
     let file = File::create(&path).unwrap();
     fchown(&file, Some(OWNER), Some(OWNER)).unwrap();
-    let mode = || file.metadata().unwrap().mode() & 0o7777;
+    let mode = || fs::metadata(&path).unwrap().mode() & 0o7777;
     set_mode(&path, 0o6755);
-    fchown(&file, None, None).unwrap();
-    assert_eq!(mode(), 0o755, "the bits have stayed");
+    assert_eq!((sys::fchown(&file, None, None), mode()), (Err(Errno::IO), 0o6755));
 
     // The kernel sends the same request before this call, and for root only if the file has capabilities.
     let allocate = || sys::fallocate(&file, FallocateFlags::empty(), 0, 1);
-    let raw_sockets = [0x0200_0001_u32, 1 << 13, 0, 0, 0].map(u32::to_le_bytes).concat();
-    set_mode(&path, 0o6755);
-    sys::fsetxattr(&file, "security.capability", &raw_sockets, XattrFlags::empty()).unwrap();
     assert_eq!((allocate(), mode()), (Ok(()), 0o6755), "root's fallocate");
+    allow_raw_sockets(&file);
+    assert_eq!((allocate(), mode()), (Err(Errno::IO), 0o6755), "the same with capabilities");
+
+    drop(file);
+    wait_until("the descriptor's release", || chown(&path, None, None).is_ok());
+    assert_eq!(mode(), 0o755);
 }
 
 #[test]
 fn a_strangers_chown_that_names_nobody_is_refused_though_the_node_cannot_see_its_caller() {
-    let farm = Farm::new(0);
-    let node = farm.spawn(0, |command| confine(Kind::NoPtrace, command));
-    node.wait_until_mounted();
+    let farm = farm_whose_first_node_cannot_trace();
+    let node = farm.node(0);
     let file = File::create(node.path("program")).unwrap();
     set_mode(&node.path("program"), 0o6755);
-    assert!(as_user(STRANGER, &[], || fchown(&file, None, None).is_err()), "it was allowed");
-    assert_eq!(file.metadata().unwrap().mode() & 0o7777, 0o6755, "the refused call has taken the bits");
+    let has_failed = as_user(STRANGER, &[], || fchown(&file, None, None).is_err());
+    assert_eq!(file.metadata().unwrap().mode() & 0o7777, 0o6755, "the call has taken the bits");
+    assert!(has_failed, "it was allowed");
 }
 
-/// A single-user mount keeps other users out, but not from a descriptor that they are handed.
 #[test]
 fn another_users_change_of_contents_leaves_no_set_id_bits_though_the_node_cannot_see_its_caller() {
-    let farm = Farm::new(0);
-    let node = farm.spawn(0, |command| confine(Kind::NoPtrace, command));
-    node.wait_until_mounted();
+    let farm = farm_whose_first_node_cannot_trace();
+    let node = farm.node(0);
     let file = File::create(node.path("program")).unwrap();
     fchown(&file, Some(OWNER), Some(OWNER)).unwrap();
-    let changes: [fn(&File) -> rustix::io::Result<()>; 2] = [
-        |file| sys::fallocate(file, FallocateFlags::empty(), 0, 1),
-        |file| rustix::io::pwrite(file, b"x", 0).map(drop),
-    ];
-    for (user, change) in [OWNER, STRANGER].into_iter().flat_map(|user| changes.map(|it| (user, it))) {
-        file.set_len(0).unwrap();
+    for user in [OWNER, STRANGER] {
+        File::create(node.path("program")).unwrap();
         set_mode(&node.path("program"), 0o6777);
-        let (outcome, after) = (as_user(user, &[], || change(&file)), file.metadata().unwrap());
-        let seen = (outcome, after.len(), after.mode() & 0o7777);
-        assert!(
-            [(Ok(()), 1, 0o777), (Err(rustix::io::Errno::ACCESS), 0, 0o6777)].contains(&seen),
-            "{user}: {seen:?}"
-        );
+        let seen = |outcome| file.metadata().map(|it| (outcome, it.len(), it.mode() & 0o7777)).unwrap();
+        let allocated = as_user(user, &[], || sys::fallocate(&file, FallocateFlags::empty(), 0, 1));
+        assert_eq!(seen(allocated), (Err(Errno::IO), 0, 0o6777), "{user}");
+        let written = as_user(user, &[], || rustix::io::pwrite(&file, b"x", 0).map(drop));
+        assert_eq!(seen(written), (Ok(()), 1, 0o777), "{user}");
     }
+}
+
+#[test]
+fn a_hidden_chown_that_names_nobody_leaves_no_set_id_bits_beside_capabilities() {
+    let farm = farm_whose_first_node_cannot_trace();
+    let file = File::create(farm.path(0, "program")).unwrap();
+    set_mode(&farm.path(0, "program"), 0o6755);
+    allow_raw_sockets(&file);
+    let has_failed = fchown(&file, None, None).is_err();
+    assert!(has_failed || file.metadata().unwrap().mode() & 0o7777 == 0o755, "the bits have stayed");
 }
 
 #[test]

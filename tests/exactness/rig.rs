@@ -4,7 +4,6 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fmt::{self, Debug, Display};
 use std::fs::{self, File};
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -16,12 +15,12 @@ use rustix::mount::{MountPropagationFlags, mount_bind, mount_change};
 use rustix::process::{Gid, Uid};
 use rustix::thread::{set_thread_gid, set_thread_groups, set_thread_uid};
 
-use crate::common::{Farm, Node, Outcome, Setup, in_parallel, wait_until};
+use crate::common::{Farm, Outcome, Setup, in_parallel, wait_until};
 
 pub const PAGE: usize = 4096;
 
 /// What `unshare` is told for a container: processes, mounts and a `/proc` of its own.
-const CONTAINER: [&str; 3] = ["--pid", "--kill-child", "--mount-proc"];
+pub const CONTAINER: [&str; 3] = ["--pid", "--kill-child", "--mount-proc"];
 
 /// How the nodes are started.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -29,34 +28,13 @@ pub enum Kind {
     Ordinary,
     /// With nothing that is newer than Linux 5.14.
     OldestKernel,
-    /// Each in a container of its own. The callers reach in from outside, so their requests come from process 0.
-    PidNamespace,
     /// In one container with their callers.
     Container,
-    /// Without `CAP_SYS_PTRACE`.
-    NoPtrace,
-    /// Without `CAP_DAC_READ_SEARCH`, so that it reaches its own inodes by name, as an ordinary user's does.
-    NoHandles,
     /// No nodes at all, but one local directory. This shows that a scenario asks for nothing impossible.
     Local,
 }
 
-impl Kind {
-    /// Whether callers other than root are let in.
-    fn serves_others(self) -> bool {
-        !matches!(self, Self::PidNamespace | Self::NoPtrace | Self::NoHandles)
-    }
-}
-
-const KINDS: [Kind; 7] = [
-    Kind::Ordinary,
-    Kind::OldestKernel,
-    Kind::PidNamespace,
-    Kind::Container,
-    Kind::NoPtrace,
-    Kind::NoHandles,
-    Kind::Local,
-];
+const KINDS: [Kind; 4] = [Kind::Ordinary, Kind::OldestKernel, Kind::Container, Kind::Local];
 
 thread_local! {
     static HAS_REPEATED: Cell<bool> = const { Cell::new(false) };
@@ -131,34 +109,25 @@ pub fn judge_mapped(nodes: usize, scenario: impl Fn(&Rig)) {
 /// The same on these kinds.
 pub fn judge_mapped_on(usual: &[Kind], nodes: usize, scenario: impl Fn(&Rig)) {
     let setup = Setup { writable_mappings: true, ..setup() };
-    judge_kinds(usual, |kind| kind != Kind::OldestKernel, (nodes, setup), scenario);
+    judge_kinds(usual, (nodes, setup), scenario);
 }
 
-/// The same as [`judge`], and even a short run includes nodes that cannot inspect their callers.
-pub fn judge_confined(nodes: usize, scenario: impl Fn(&Rig)) {
-    use Kind::*;
-    judge_on(&[Ordinary, OldestKernel, PidNamespace, Container, NoPtrace], nodes, scenario);
-}
-
-/// The same as [`judge`] for a scenario with several users, and even a short run includes a container.
+/// The same as [`judge`] for a scenario in which it matters who calls, and even a short run includes a container.
 pub fn judge_users(nodes: usize, scenario: impl Fn(&Rig)) {
-    judge_users_on(&[Kind::Ordinary, Kind::OldestKernel, Kind::Container], nodes, scenario);
-}
-
-/// The same on these kinds. A long run adds only those that let other users in.
-pub fn judge_users_on(usual: &[Kind], nodes: usize, scenario: impl Fn(&Rig)) {
-    judge_kinds(usual, Kind::serves_others, (nodes, setup()), scenario);
+    judge_on(&[Kind::Ordinary, Kind::OldestKernel, Kind::Container], nodes, scenario);
 }
 
 /// The same as [`judge`] on these kinds. A long run adds all others.
 pub fn judge_on(usual: &[Kind], nodes: usize, scenario: impl Fn(&Rig)) {
-    judge_kinds(usual, |_| true, (nodes, setup()), scenario);
+    judge_kinds(usual, (nodes, setup()), scenario);
 }
 
-fn judge_kinds(usual: &[Kind], is_possible: fn(Kind) -> bool, farm: (usize, Setup), scenario: impl Fn(&Rig)) {
+fn judge_kinds(usual: &[Kind], farm: (usize, Setup), scenario: impl Fn(&Rig)) {
     let is_chosen = |kind: &Kind| match std::env::var("ALLMEND_TEST_KINDS") {
         Ok(names) => names.split(',').any(|name| name == format!("{kind:?}")),
-        Err(_) => usual.contains(kind) || is_long() && is_possible(*kind),
+        Err(_) => {
+            usual.contains(kind) || is_long() && !(farm.1.writable_mappings && *kind == Kind::OldestKernel)
+        }
     };
     let (mut report, mut is_exact) = (String::new(), true);
     for kind in KINDS.into_iter().filter(is_chosen) {
@@ -221,33 +190,12 @@ fn play(kind: Kind, (nodes, setup): (usize, Setup), scenario: impl Fn(&Rig)) -> 
         let dir = tempfile::tempdir().unwrap();
         return play_on(vec![dir.path().to_owned(); nodes]);
     }
-    let farm = Farm::with(0, setup);
-    let nodes: Vec<_> = (0..nodes).map(|index| farm.spawn(index, |command| confine(kind, command))).collect();
-    nodes.iter().for_each(|node| node.wait_until_mounted());
-    let rig = if kind == Kind::PidNamespace {
-        let roots: Vec<_> = nodes.iter().map(|node| reach_into(node)).collect();
-        let rig =
-            play_on(roots.iter().map(|root| format!("/proc/self/fd/{}/", root.as_raw_fd()).into()).collect());
-        nodes.iter().for_each(|node| stop_container(&farm, node));
-        rig
-    } else {
-        play_on(nodes.iter().map(|node| node.root().to_owned()).collect())
-    };
+    let mut setup = setup;
+    setup.mount_options.extend((kind == Kind::OldestKernel).then_some("--oldest-kernel"));
+    let farm = Farm::with(nodes, setup);
+    let rig = play_on((0..nodes).map(|node| farm.node(node).root().to_owned()).collect());
     farm.finish();
     rig
-}
-
-/// The root of a mount that only its node's container shows.
-fn reach_into(node: &Node) -> File {
-    File::open(format!("/proc/{}/root{}", node.pid(), node.root().display())).unwrap()
-}
-
-/// `unshare` passes no signal on.
-fn stop_container(farm: &Farm, node: &Node) {
-    let mut command = Command::new("nsenter");
-    command.arg(format!("--pid=/proc/{}/ns/pid_for_children", node.pid())).args(["sh", "-c", "kill 1"]);
-    farm.run_command(command);
-    assert!(node.wait().success(), "{}", node.log());
 }
 
 /// Such a node would have to guess at every caller's groups.
@@ -275,22 +223,8 @@ fn share(dir: &Path) {
     mount_change(dir, MountPropagationFlags::SHARED).unwrap();
 }
 
-pub fn confine(kind: Kind, command: &mut Command) {
-    match kind {
-        Kind::Ordinary | Kind::Container | Kind::Local => {}
-        Kind::OldestKernel => _ = command.arg("--oldest-kernel"),
-        Kind::PidNamespace => run_through(&[&["unshare"], &CONTAINER[..]].concat(), command),
-        Kind::NoPtrace => {
-            run_through(&["--bounding-set", "-sys_ptrace", "--inh-caps", "-sys_ptrace"], command)
-        }
-        Kind::NoHandles => {
-            run_through(&["--bounding-set", "-dac_read_search", "--inh-caps", "-dac_read_search"], command)
-        }
-    }
-}
-
 /// Changes a node's command line, which is `setpriv --pdeathsig KILL PROGRAM...`.
-fn run_through(before_program: &[&str], command: &mut Command) {
+pub fn run_through(before_program: &[&str], command: &mut Command) {
     let mut confined = Command::new(command.get_program());
     confined.args(command.get_args().take(2)).args(before_program).args(command.get_args().skip(2));
     confined.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));

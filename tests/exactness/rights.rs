@@ -11,9 +11,7 @@ use rustix::fs::{
 };
 use rustix::io::{Errno, Result};
 
-use super::rig::{
-    Kind, as_user, become_user, confine, judge_on, judge_users, read_write, set_mode, stagger, tries,
-};
+use super::rig::{as_user, become_user, judge_users, read_write, set_mode, stagger, tries};
 use crate::common::{Farm, in_parallel};
 
 pub const USER: u32 = 7000;
@@ -174,45 +172,6 @@ fn a_caller_may_act_as_an_owner_by_a_capability() {
         })[0];
         rig.check_eq(outcome, Ok(()), "with it");
     });
-}
-
-#[test]
-fn a_node_that_cannot_see_a_caller_lets_in_only_its_own_user() {
-    judge_on(&[Kind::PidNamespace, Kind::NoPtrace, Kind::NoHandles], 1, |rig| {
-        let is_blind = matches!(rig.kind, Kind::PidNamespace | Kind::NoPtrace | Kind::NoHandles);
-        let (root, path) = (rig.path(0, ""), rig.path(0, "file"));
-        set_mode(&root, 0o777);
-        make(&path, USER, USER, 0o666);
-        let handed = read_write(&path);
-        let outcomes = as_user(USER, &[TEAM], || {
-            [
-                sys::open(&path, sys::OFlags::RDONLY, 0.into()).map(drop),
-                sys::open(&root, sys::OFlags::RDONLY, 0.into()).map(drop),
-                sys::mkdir(root.join("dir"), 0o777.into()),
-                sys::access(&root, sys::Access::READ_OK),
-                sys::fchown(&handed, None, None),
-            ]
-        });
-        rig.check_eq(outcomes, [if is_blind { Err(Errno::ACCESS) } else { Ok(()) }; 5], "another user");
-        rig.check_eq(as_user(USER, &[], || rustix::io::write(&handed, b"P")), Ok(1), "a handed descriptor");
-        rig.check_eq(fs::read(&path).unwrap(), b"Pixels".into(), "the node's own user");
-    });
-}
-
-#[test]
-fn a_node_that_serves_one_user_says_what_it_lacks() {
-    let farm = Farm::new(1);
-    assert!(!farm.node(0).log().contains("only user"));
-    for (index, kind, lack) in [(1, Kind::NoPtrace, "SYS_PTRACE"), (2, Kind::NoHandles, "DAC_READ_SEARCH")] {
-        let node = farm.spawn(index, |command| confine(kind, command));
-        node.wait_until_mounted();
-        assert!(
-            node.log().contains(&format!("to serve others, a node needs CAP_{lack}\n")),
-            "{}",
-            node.log()
-        );
-    }
-    farm.finish();
 }
 
 /// Either the `chmod` comes first, and the `chown` clears the bit, or it is refused.

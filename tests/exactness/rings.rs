@@ -2,6 +2,8 @@
 
 #![allow(unsafe_code, reason = "a ring of the test's own making")]
 
+mod positions;
+
 use std::ffi::CString;
 use std::fs::{self, File};
 use std::io::Write;
@@ -15,7 +17,8 @@ use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use allmend_torture::calls::has_readable_io_uring;
 
 use super::foreign::hold;
-use super::rig::{Kind, PAGE, beside, confine, read_write, test_name};
+use super::refusals::farm_whose_first_node_cannot_trace;
+use super::rig::{PAGE, beside, read_write, test_name};
 use crate::common::{Farm, Mapping, Setup, contents, wait_until};
 
 // Operations.
@@ -316,152 +319,6 @@ fn expect_long_reads_kept(between_reads: impl Fn(&Farm)) {
     farm.finish();
 }
 
-/// Linux 6.18 asks for the rest of a short read at the offset where that began.
-#[test]
-fn a_read_that_a_takeover_interrupts_gets_its_bytes_once() {
-    use crate::rejoining::rig::{Fault, Rig};
-    let rig = Rig::new(&[]);
-    rig.put("log", "first");
-    let source = File::open(rig.path(0, "log")).unwrap();
-    rig.set_failpoints("fuse.read.begin hold 1");
-    let reader = std::thread::spawn(move || {
-        let (ring, mut buffer) = (Ring::new(0), vec![0; PAGE]);
-        let count = ring.result(ring.push(transfer(READ, &source, buffer.as_mut_ptr(), PAGE)));
-        buffer[..usize::try_from(count).unwrap()].to_vec()
-    });
-    // A kernel that moves the position sends no second request.
-    wait_until("its second try", || {
-        reader.is_finished() || rig.node(0).log().contains("failpoint fuse.read.begin")
-    });
-    rig.replace_node(Fault::Kill, || {});
-    assert_eq!(String::from_utf8_lossy(&reader.join().unwrap()), "first");
-    rig.finish();
-}
-
-#[test]
-fn reads_across_the_end_of_a_file_get_its_bytes_once() {
-    let farm = Farm::new(1);
-    for (length, room, open_flags) in [
-        (100, PAGE, 0),
-        (100, 200, libc::O_NONBLOCK),
-        (1 << 20, 3 << 20, 0),
-        (600 * PAGE + 7, 4 << 20, libc::O_DIRECT),
-    ] {
-        let (bytes, ring) = (contents(1, length), Ring::new(0));
-        fs::write(farm.path(0, "source"), &bytes).unwrap();
-        let source =
-            File::options().read(true).custom_flags(open_flags).open(farm.path(0, "source")).unwrap();
-        // Submitted together, so that each is begun before any is continued.
-        let mut reads =
-            [(0, room), (0, room), (0, 50), (length, room), (30, room)].map(|(at, room)| (at, vec![0; room]));
-        let tags = reads.each_mut().map(|(at, buffer)| {
-            ring.push(Entry {
-                offset: *at as u64,
-                ..transfer(READ, &source, buffer.as_mut_ptr(), buffer.len())
-            })
-        });
-        for (count, (at, buffer)) in tags.map(|tag| ring.result(tag)).into_iter().zip(&reads) {
-            let expected = &bytes[*at..length.min(at + buffer.len())];
-            assert_eq!(count, expected.len() as i32, "{} bytes at {at} of {length}", buffer.len());
-            assert!(buffer.starts_with(expected));
-        }
-    }
-    farm.finish();
-}
-
-#[test]
-fn a_plain_call_follows_a_rings_transfer_at_the_position_or_is_refused() {
-    follow_a_ring(&[(WRITE, WRITE), (READ, WRITE), (READ, READ)], "");
-}
-
-#[test]
-fn a_plain_write_follows_a_rings_or_is_refused_though_no_look_at_them_ends() {
-    follow_a_ring(&[(WRITE, WRITE)], "mount.position.before_look hold");
-}
-
-fn follow_a_ring(pairs: &[(u8, u8)], failpoints: &str) {
-    if is_left_to_another_process() {
-        return;
-    }
-    let farm = Farm::new(1);
-    farm.node(0).set_failpoints(failpoints);
-    for &(operation, next) in pairs {
-        let (path, mut buffer) = (farm.path(0, "file"), *b"ab");
-        fs::write(&path, "abcd").unwrap();
-        let file = File::options().read(true).write(true).open(&path).unwrap();
-        let ring = Ring::new(0);
-        assert_eq!(
-            ring.run(Entry { offset: u64::MAX, ..transfer(operation, &file, buffer.as_mut_ptr(), 2) }),
-            2
-        );
-        buffer = *b"cd";
-        let outcome = if next == WRITE {
-            rustix::io::write(&file, &buffer)
-        } else {
-            rustix::io::read(&file, &mut buffer)
-        };
-        assert!(matches!(outcome, Ok(2) | Err(rustix::io::Errno::SPIPE)));
-        assert_eq!((&buffer, &fs::read(&path).unwrap()[..]), (b"cd", &b"abcd"[..]));
-    }
-    farm.finish();
-}
-
-/// The same kernel does not move a descriptor's position. All that the node can do there is to refuse.
-#[test]
-fn transfers_at_the_position_follow_each_other_or_are_refused() {
-    if is_left_to_another_process() {
-        return;
-    }
-    let farm = Farm::new(1);
-    for (length, open_flags) in [(100, 0), (PAGE, libc::O_DIRECT), (3 << 20, 0)] {
-        let (path, bytes) = (farm.path(0, format!("file{length}")), contents(1, 3 * length));
-        let open = || File::options().read(true).write(true).custom_flags(open_flags).open(&path).unwrap();
-        // Gives the number of bytes that three operations in a row have transferred.
-        let in_a_row = |operation, buffer: *const u8| {
-            let (ring, file, mut done) = (Ring::new(0), open(), 0);
-            for _ in 0..3 {
-                let entry = transfer(operation, &file, buffer.wrapping_add(done), length);
-                match ring.run(Entry { offset: u64::MAX, ..entry }) {
-                    error @ ..0 => assert!(error == -libc::ESPIPE && done > 0, "{error} after {done} bytes"),
-                    count => done += count as usize,
-                }
-            }
-            assert!(done >= length);
-            done
-        };
-        File::create(&path).unwrap();
-        let written = in_a_row(WRITE, bytes.as_ptr());
-        assert!(fs::read(&path).unwrap() == bytes[..written], "a write of {length} bytes was overwritten");
-        fs::write(&path, &bytes).unwrap();
-        let mut buffer = vec![0; bytes.len()];
-        let read = in_a_row(READ, buffer.as_mut_ptr());
-        assert!(buffer[..read] == bytes[..read], "a read of {length} bytes was repeated");
-        // To go back by an offset is no mistake, though the ring has an older entry without one.
-        let (ring, file) = (Ring::new(0), open());
-        for (operation, offset) in [WRITE, READ].into_iter().flat_map(|it| [(it, u64::MAX), (it, 0), (it, 0)])
-        {
-            let entry = transfer(operation, &file, buffer.as_mut_ptr(), length);
-            assert_eq!(ring.run(Entry { offset, ..entry }), length as i32);
-        }
-    }
-    farm.finish();
-}
-
-/// The same kernel sends the rest of a short write to the offset where that began.
-#[test]
-fn a_write_that_finds_the_volume_full_half_way_overwrites_none_of_its_own_bytes() {
-    const LEN: usize = 2 << 20;
-    let farm = Farm::with(1, Setup { size: "256M", slots: 2, journal_size: "4M", ..Setup::default() });
-    let (path, bytes) = (farm.path(0, "target"), contents(1, LEN));
-    fs::write(&path, vec![0; LEN * 3 / 4]).unwrap();
-    farm.shell("for size in 1M 4k; do dd if=/dev/zero of=0/$size bs=$size || true; done");
-    let file = File::options().write(true).custom_flags(libc::O_DIRECT).open(&path).unwrap();
-    let count = usize::try_from(Ring::new(0).run(transfer(WRITE, &file, bytes.as_ptr(), LEN))).unwrap();
-    assert!(count < LEN && fs::read(&path).unwrap()[..count] == bytes[..count], "{count} bytes are wrong");
-    drop(file);
-    farm.finish();
-}
-
 /// Every try of this read finds that pages have gone, though they are none of its buffer's.
 #[test]
 fn a_read_into_ordinary_memory_succeeds_however_often_a_mapping_loses_its_pages() {
@@ -621,7 +478,6 @@ fn an_empty_file_survives_its_node_after_the_close_of_a_direct_descriptor() {
         return;
     }
     expect_confirmed(b"", open_directly);
-    expect_confirmed_on(farm_that_cannot_trace(), b"", open_directly);
 }
 
 #[test]
@@ -632,24 +488,6 @@ fn a_truncate_survives_its_node_after_the_close_of_a_direct_descriptor() {
     expect_confirmed(b"", |ring, farm| {
         fs::write(farm.path(0, "frame"), "old").unwrap();
         open_directly_with(ring, farm, libc::O_TRUNC);
-    });
-}
-
-fn farm_that_cannot_trace() -> Farm {
-    let farm = Farm::new(0);
-    farm.spawn(0, |command| confine(Kind::NoPtrace, command)).wait_until_mounted();
-    farm.mount(1);
-    farm
-}
-
-#[test]
-fn a_write_through_a_direct_descriptor_survives_a_node_that_cannot_trace_its_caller() {
-    if is_left_to_another_process() {
-        return;
-    }
-    expect_confirmed_on(farm_that_cannot_trace(), b"pixels", |ring, farm| {
-        open_directly(ring, farm);
-        write_directly(ring, b"pixels");
     });
 }
 
@@ -677,12 +515,26 @@ fn a_write_survives_the_close_of_a_registered_descriptor_while_the_ordinary_one_
 }
 
 #[test]
-fn a_direct_write_through_a_direct_descriptor_survives_a_node_that_cannot_trace_its_caller() {
+fn what_a_direct_descriptor_has_closed_survives_a_node_that_cannot_trace_its_caller() {
+    if is_left_to_another_process() {
+        return;
+    }
+    expect_confirmed_on(farm_whose_first_node_cannot_trace(), b"", open_directly);
+    for flags in [libc::O_CREAT, libc::O_CREAT | libc::O_DIRECT | libc::O_NONBLOCK] {
+        expect_confirmed_on(farm_whose_first_node_cannot_trace(), b"pixels", |ring, farm| {
+            open_directly_with(ring, farm, flags);
+            write_directly(ring, b"pixels");
+        });
+    }
+}
+
+#[test]
+fn a_direct_write_through_a_direct_descriptor_survives_its_node() {
     if is_left_to_another_process() {
         return;
     }
 
-    expect_confirmed_on(farm_that_cannot_trace(), b"pixels", |ring, farm| {
+    expect_confirmed(b"pixels", |ring, farm| {
         open_directly_with(ring, farm, libc::O_CREAT | libc::O_DIRECT | libc::O_NONBLOCK);
         write_directly(ring, b"pixels");
     });

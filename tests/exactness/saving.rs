@@ -73,6 +73,9 @@ fn stores_become_durable_while_another_node_has_yet_to_hear_that_their_file_has_
     farm.finish();
 }
 
+/// An `unlink` then keeps its file's lock, as one does that waits for a silent node's directory.
+const LOCKED: &str = "fs.unlink.before_commit hold";
+
 /// Makes and maps the files that it is given. For each byte of input it stores to the file of that index, and answers.
 const STORER: &str = "
 import mmap, os, sys
@@ -98,12 +101,12 @@ fn stores_are_saved_while_those_to_another_file_are_held_up() {
     let (mut orders, mut answers) = (storer.stdin.take().unwrap(), storer.stdout.take().unwrap());
     answers.read_exact(&mut [0]).unwrap();
     farm.shell("mkdir 0/dir; ln 0/held 0/dir/link");
-    // This call keeps the file's lock, as one does that waits for a silent node's directory.
-    node.set_failpoints("fs.unlink.before_commit hold");
+    node.hold_background_saves(LOCKED);
     let mut is_sent = |file: u8| {
         let writes = node.counter("/fuse/calls/write");
-        orders.write_all(&[file]).and_then(|()| answers.read_exact(&mut [0])).is_ok()
-            && comes_true(|| node.counter("/fuse/calls/write") > writes)
+        let has_stored = orders.write_all(&[file]).and_then(|()| answers.read_exact(&mut [0])).is_ok();
+        node.set_failpoints(LOCKED);
+        has_stored && comes_true(|| node.counter("/fuse/calls/write") > writes)
     };
     let were_sent = thread::scope(|scope| {
         scope.spawn(|| fs::remove_file(node.path("dir/link")).unwrap());
@@ -126,11 +129,11 @@ fn stores_are_saved_while_a_close_of_another_file_is_held_up() {
     let [held, free] = ["held", "free"].map(|name| mapped(&farm, name));
     farm.shell("mkdir 0/dir; ln 0/held 0/dir/link");
     assert_eq!([held.1.get(0), held.1.get(PAGE), free.1.get(0)], [0; 3]);
-    // This call keeps the file's lock, as one does that waits for a silent node's directory.
-    node.set_failpoints("fs.unlink.before_commit hold");
+    node.hold_background_saves(LOCKED);
     let is_sent = |mapping: &Mapping, byte| {
         let writes = node.counter("/fuse/calls/write");
         mapping.set(0, byte);
+        node.set_failpoints(LOCKED);
         comes_true(|| node.counter("/fuse/calls/write") > writes)
     };
     let were_sent = thread::scope(|scope| {

@@ -3,17 +3,15 @@
 use std::fs::{self, File};
 use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use allmend_torture::calls::{Way, has_io_uring};
 use rustix::fs::{FallocateFlags, fallocate};
-use rustix::io::Errno;
 
-use super::rig::{
-    Kind, PAGE, Rig, beside, confine, judge, judge_confined, judge_mapped, judge_on, read_write, tries,
-};
-use crate::common::{Farm, Mapping, contents, in_parallel, wait_until};
+use super::foreign::hold;
+use super::rig::{Kind, PAGE, Rig, beside, judge, judge_mapped, judge_on, judge_users, read_write, tries};
+use crate::common::{Farm, Mapping, Setup, contents, in_parallel, wait_until};
 
 /// How the file comes to end one page later, or earlier.
 #[derive(Clone, Copy, Debug)]
@@ -76,7 +74,7 @@ fn read_after_each_change(node: usize, name: &str) {
             }
         }
     };
-    judge_confined(2, scenario);
+    judge_users(2, scenario);
     judge_mapped(2, scenario);
 }
 
@@ -171,7 +169,7 @@ fn a_reader_gets_neither_zeros_nor_an_error_while_another_node_saves_over_the_fi
 /// Each save leaves node 0's kernel with too large a size, and its appends keep that kernel from taking a smaller one.
 fn look_beside_an_appender(by_mapping: bool) {
     const LINE: &[u8] = b"appended";
-    judge_on(&[Kind::Ordinary, Kind::NoHandles], 2, |rig| {
+    judge_on(&[Kind::Ordinary], 2, |rig| {
         fs::write(rig.path(0, "log"), [1; 8 * PAGE]).unwrap();
         let open = |node| File::options().append(true).open(rig.path(node, "log")).unwrap();
         let (appender, saver, reader) = (open(0), open(1), File::open(rig.path(0, "log")).unwrap());
@@ -319,151 +317,27 @@ fn a_stat_beside_an_extending_truncate_shows_the_size_that_the_node_has_answered
     farm.finish();
 }
 
-/// The kernel takes no smaller size until `FALLOC_FL_ZERO_RANGE` has returned, which first waits for the pages in its range.
-/// So the file is cut to `size` once that call has begun, and is read when it has come to `failpoint`.
-fn zero_beside_a_sendfile(size: usize, failpoint: &str) -> Result<(), Errno> {
-    let farm = Farm::new(1);
-    let node = farm.node(0);
-    fs::write(node.path("file"), [1; 16 * PAGE]).unwrap();
-    fs::hard_link(node.path("file"), node.path("link")).unwrap();
-    let (file, (_outlet, inlet)) = (read_write(&node.path("file")), std::io::pipe().unwrap());
-    node.set_failpoints("fuse.allocate.begin hold");
-    let zeroed = std::thread::scope(|scope| {
-        let zeroed = scope.spawn(|| fallocate(&file, FallocateFlags::ZERO_RANGE, 0, 100));
-        node.wait_for_failpoint("fuse.allocate.begin");
-        read_write(&node.path("link")).set_len(size as u64).unwrap();
-        node.set_failpoints(&format!("{failpoint} hold"));
-        node.wait_for_failpoint(failpoint);
-        let reads = node.counter("/fuse/calls/read");
-        let sent = scope.spawn(|| rustix::fs::sendfile(&inlet, &file, Some(&mut 0), 4 * PAGE));
-        wait_until("the read-ahead", || node.counter("/fuse/calls/read") > reads);
-        node.clear_failpoints();
-        let sent = sent.join().unwrap();
-        assert!(!node.log().contains("has not taken its size"), "the two waited for each other");
-        assert_eq!(sent, Ok(size));
-        zeroed.join().unwrap()
-    });
-    let first = fs::read(node.path("file")).unwrap()[0];
-    assert!(zeroed == Err(Errno::IO) || first == u8::from(zeroed.is_err()), "{zeroed:?} left {first}");
-    drop(file);
-    farm.finish();
-    zeroed
-}
-
-#[test]
-fn zeroing_a_range_does_not_wait_for_a_read_ahead_that_waits_for_a_smaller_size() {
-    assert_eq!(zero_beside_a_sendfile(6000, "fuse.allocate.begin"), Ok(()));
-}
-
-#[test]
-fn zeroing_a_range_does_not_wait_for_a_fill_of_the_last_page() {
-    assert_ne!(zero_beside_a_sendfile(3000, "fuse.allocate.begin"), Err(Errno::IO));
-    _ = zero_beside_a_sendfile(3000, "fuse.allocate.before_change");
-}
-
-/// Zeroes the start of a file on node 0, which node 1 cuts to 3,000 bytes once that call has begun. `before` comes first, and
-/// `late` after the node's last look for readers, unless it has refused the call.
-fn zero_beside_a_truncate(before: impl Fn(&File), late: impl Fn(&File) + Sync) -> Result<(), Errno> {
-    let farm = Farm::new(2);
-    fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();
-    let (node, file) = (farm.node(0), read_write(&farm.path(0, "file")));
-    let zero = || fallocate(&file, FallocateFlags::ZERO_RANGE, 0, 100);
-    before(&file);
-    node.set_failpoints("fuse.allocate.begin hold");
-    let zeroed = std::thread::scope(|scope| {
-        let zeroed = scope.spawn(zero);
-        node.wait_for_failpoint("fuse.allocate.begin");
-        read_write(&farm.path(1, "file")).set_len(3000).unwrap();
-        node.set_failpoints("fuse.allocate.before_reply hold");
-        wait_until("its verdict", || zeroed.is_finished() || node.log().contains("allocate.before_reply\n"));
-        let reads = node.counter("/fuse/calls/read");
-        let late = scope.spawn(|| late(&file));
-        wait_until("the late read", || late.is_finished() || node.counter("/fuse/calls/read") > reads);
-        node.clear_failpoints();
-        zeroed.join().unwrap()
-    });
-    assert!(!node.log().contains("has not taken its size"), "the two waited for each other");
-    assert_eq!(fs::read(farm.path(1, "file")).unwrap()[0], u8::from(zeroed.is_err()));
-    wait_until("another try to succeed", || zero().is_ok());
-    drop(file);
-    farm.finish();
-    zeroed
-}
-
-fn send_first_page(file: &File) -> Result<usize, Errno> {
-    let (_outlet, inlet) = std::io::pipe().unwrap();
-    rustix::fs::sendfile(&inlet, file, Some(&mut 0), PAGE)
-}
-
-#[test]
-fn zeroing_the_last_page_beside_a_truncate_is_refused_only_if_another_thread_reads_pages() {
-    assert_eq!(zero_beside_a_truncate(|_| {}, |_| {}), Ok(()));
-    let send = |size| move |file: &File| assert_eq!(send_first_page(file), Ok(size));
-    assert_eq!(zero_beside_a_truncate(send(PAGE), send(3000)), Err(Errno::OPNOTSUPP));
-}
-
-#[test]
-fn a_first_read_that_begins_as_the_zeroing_ends_stalls_nothing_and_shows_no_bytes_past_the_end() {
-    let send = |file: &File| assert!(matches!(send_first_page(file), Ok(3000) | Err(Errno::IO)));
-    assert_eq!(zero_beside_a_truncate(|_| {}, send), Ok(()));
-}
-
-#[test]
-fn such_a_read_succeeds() {
-    allmend_env::known_race("a-fill-waited-for-a-size-that-waited-for-it", "it has failed", || {
-        let sent = std::sync::OnceLock::new();
-        zero_beside_a_truncate(|_| {}, |file| sent.set(send_first_page(file)).unwrap()).unwrap();
-        assert_eq!(sent.get(), Some(&Ok(3000)), "it has failed");
-    });
-}
-
-#[test]
-fn zeroing_the_last_page_succeeds_just_after_a_truncate_through_another_name_or_node() {
-    let farm = Farm::with_writable_mappings(2);
-    fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();
-    fs::hard_link(farm.path(0, "file"), farm.path(0, "link")).unwrap();
-    let file = read_write(&farm.path(0, "file"));
-    for node in 0..2 {
-        let cutter = read_write(&farm.path(node, "link"));
-        let mapping = Mapping::new(&cutter, PAGE, true);
-        for round in 0..20 {
-            file.write_all_at(&[1; 3 * PAGE], 0).unwrap();
-            mapping.set(100, round);
-            cutter.set_len(3000).unwrap();
-            assert_eq!(fallocate(&file, FallocateFlags::ZERO_RANGE, 0, 100), Ok(()), "node {node}");
-            assert_eq!([mapping.get(99), mapping.get(100)], [0, round]);
-        }
-    }
-    drop(file);
-    farm.finish();
-}
-
 /// The file is shortened once no path leads to node 1's mount, where it is still open.
-fn shorten_on_a_detached_mount(kind: Kind, look: impl FnOnce(File)) {
-    let farm = Farm::new(1);
-    let node = farm.spawn(1, |command| confine(kind, command));
-    node.wait_until_mounted();
+///
+/// `look` returns what keeps the mount, since its node leaves when that goes.
+fn shorten_on_a_detached_mount<Kept>(look: impl FnOnce(File) -> Kept) {
+    let farm = Farm::new(2);
+    let node = farm.node(1);
     fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();
     let file = File::open(node.path("file")).unwrap();
     rustix::mount::unmount(node.root(), rustix::mount::UnmountFlags::DETACH).unwrap();
     // The news is late, so the call itself has to put the size right.
-    node.set_failpoints("fs.shrinking.heard hold");
-    read_write(&farm.path(0, "file")).set_len(1).unwrap();
-    look(file);
-}
-
-fn seek_on_a_detached_mount(kind: Kind) {
-    shorten_on_a_detached_mount(kind, |mut file| assert_eq!(file.seek(SeekFrom::End(0)).ok(), Some(1)));
+    let cut = || read_write(&farm.path(0, "file")).set_len(1).unwrap();
+    let mut kept = Vec::new();
+    hold(&node, "fs.shrinking.heard", cut, || kept.push(look(file)));
 }
 
 #[test]
 fn a_seek_on_a_detached_mount_finds_the_end_that_another_node_has_set() {
-    seek_on_a_detached_mount(Kind::Ordinary);
-}
-
-#[test]
-fn a_seek_on_a_detached_mount_without_file_handles_finds_the_end() {
-    seek_on_a_detached_mount(Kind::NoHandles);
+    shorten_on_a_detached_mount(|mut file| {
+        assert_eq!(file.seek(SeekFrom::End(0)).ok(), Some(1));
+        file
+    });
 }
 
 #[test]
@@ -472,9 +346,9 @@ fn a_mapping_that_has_outlived_its_descriptor_on_such_a_mount_shows_the_last_pag
         let mapping = Mapping::new(&file, PAGE, false);
         drop(file);
         assert!(mapping.can_be_read(), "the last page");
+        mapping
     };
-    let scene = move || shorten_on_a_detached_mount(Kind::NoHandles, look);
-    allmend_env::known_bug("reads-gave-zeros-past-the-end", "the last page", scene);
+    shorten_on_a_detached_mount(look);
 }
 
 /// The kernel answers `FIONREAD`, and places a lock that counts from the end, without asking for the size.
@@ -485,9 +359,179 @@ fn a_reader_finds_the_end_where_another_nodes_truncate_has_put_it() {
     let reader = File::open(farm.path(0, "log")).unwrap();
     assert_eq!(rustix::io::ioctl_fionread(&reader), Ok(1000));
     read_write(&farm.path(1, "log")).set_len(100).unwrap();
-    // The truncate waits only a second for a node that is slow.
+    // The truncate waits only a second for a node that is suspected.
     wait_until("the new end", || rustix::io::ioctl_fionread(&reader) == Ok(100));
     drop(reader);
+    farm.finish();
+}
+
+/// The first node has `log` open, and its own `stat` is slow. Then `name` is cut on `node`.
+fn cut_beside_a_slow_stat(node: usize, name: &str) {
+    let farm = Farm::new(2);
+    fs::write(farm.path(0, "log"), [b'x'; 1000]).unwrap();
+    fs::hard_link(farm.path(0, "log"), farm.path(0, "link")).unwrap();
+    let (reader, cutter) = (File::open(farm.path(0, "log")).unwrap(), read_write(&farm.path(node, name)));
+    fs::read(farm.path(node, name)).unwrap();
+    farm.node(0).set_failpoints("fuse.own_stat.arrived sleep:2500");
+    cutter.set_len(100).unwrap();
+    assert_eq!(rustix::io::ioctl_fionread(&reader), Ok(100));
+    farm.node(0).clear_failpoints();
+    drop((reader, cutter));
+    farm.finish();
+}
+
+#[test]
+fn a_truncate_waits_for_a_live_node_that_is_slow_to_lower_its_size() {
+    cut_beside_a_slow_stat(1, "log");
+}
+
+#[test]
+fn a_truncate_waits_as_long_for_another_name_of_its_file() {
+    cut_beside_a_slow_stat(0, "link");
+}
+
+/// The first node's `call` gives `log` a size of 2,000, and is held at the `failpoint`, while the second cuts that to 100.
+fn cut_beside(failpoint: &str, call: impl FnOnce(&File) + Send) {
+    let farm = Farm::new(2);
+    fs::write(farm.path(0, "log"), [b'x'; 1000]).unwrap();
+    let files = [0, 1].map(|node| read_write(&farm.path(node, "log")));
+    farm.node(0).set_failpoints(&format!("{failpoint} hold\nfuse.lowering.before_lock sleep:0"));
+    std::thread::scope(|scope| {
+        scope.spawn(|| call(&files[0]));
+        farm.node(0).wait_for_failpoint(failpoint);
+        let cut = scope.spawn(|| files[1].set_len(100).map(|()| rustix::io::ioctl_fionread(&files[0])));
+        wait_until("the news", || {
+            cut.is_finished() || farm.node(0).log().contains("fuse.lowering.before_lock")
+        });
+        farm.node(0).clear_failpoints();
+        assert_eq!(cut.join().unwrap().unwrap(), Ok(100));
+    });
+    assert_eq!(rustix::io::ioctl_fionread(&files[0]), Ok(100));
+    drop(files);
+    farm.finish();
+}
+
+#[test]
+fn a_truncate_waits_for_another_nodes_fallocate() {
+    cut_beside("fuse.allocate.before_reply", |file| {
+        rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, 2000).unwrap()
+    });
+}
+
+/// The kernel raises the size when the writer runs, whatever the file has by then.
+#[test]
+fn a_truncate_waits_for_another_nodes_write_that_it_has_cut_off() {
+    cut_beside("fuse.write.before_reply", |file| file.write_all_at(b"x", 1999).unwrap());
+}
+
+/// The kernel takes no size during an allocation.
+#[test]
+fn a_truncate_lowers_the_size_of_a_node_that_allocates_without_pause() {
+    cut_beside_busy_threads(|file| {
+        rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, 1).unwrap()
+    });
+}
+
+#[test]
+fn a_truncate_and_another_nodes_chown_do_not_wait_for_each_other() {
+    let owner = std::sync::atomic::AtomicU32::new(0);
+    cut_beside_busy_threads(|file| {
+        std::os::unix::fs::fchown(file, Some(owner.fetch_add(1, SeqCst)), None).unwrap()
+    });
+}
+
+/// A `rename` locks both of its files, by their addresses, and sends no request until it has them.
+#[test]
+fn a_truncate_waits_for_no_rename_that_waits_for_it() {
+    let farm = Farm::new(1);
+    farm.shell("cd 0; touch a; ln a b");
+    let (node, files) = (farm.node(0), ["a", "b"].map(|name| read_write(&farm.path(0, name))));
+    let hits = || node.log().matches("failpoint fuse.setattr.begin\n").count();
+    for cutter in &files {
+        cutter.set_len(1000).unwrap();
+        node.set_failpoints("fuse.setattr.begin hold");
+        let before = hits();
+        std::thread::scope(|scope| {
+            scope.spawn(|| cutter.set_len(1).unwrap());
+            wait_until("the truncate", || hits() > before);
+            let (sender, receiver) = std::sync::mpsc::channel();
+            let (from, to) = (farm.path(0, "a"), farm.path(0, "b"));
+            let rename = scope.spawn(move || {
+                sender.send(rustix::thread::gettid().as_raw_pid()).unwrap();
+                use rustix::fs::{CWD, RenameFlags, renameat_with};
+                renameat_with(CWD, from, CWD, to, RenameFlags::EXCHANGE).unwrap()
+            });
+            let place = format!("/proc/self/task/{}/wchan", receiver.recv().unwrap());
+            let is_asleep =
+                || fs::read_to_string(&place).is_ok_and(|it| !["0", "request_wait_answer"].contains(&&*it));
+            wait_until("the rename to wait", || rename.is_finished() || is_asleep());
+            node.clear_failpoints();
+        });
+        assert_eq!(files.each_ref().map(rustix::io::ioctl_fionread), [Ok(1); 2]);
+    }
+    drop(files);
+    farm.finish();
+}
+
+/// The end of each write makes the kernel discard the reply to a `stat` that is under way.
+#[test]
+fn a_truncate_lowers_the_size_of_a_node_that_writes_without_pause() {
+    cut_beside_busy_threads(|file| file.write_all_at(b"x", 0).unwrap());
+}
+
+fn cut_beside_busy_threads(call: impl Fn(&File) + Sync) {
+    let farm = Farm::new(2);
+    let (cutter, writer) = (File::create(farm.path(1, "log")).unwrap(), read_write(&farm.path(0, "log")));
+    let is_done = AtomicBool::new(false);
+    let sizes = std::thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| {
+                while !is_done.load(SeqCst) {
+                    call(&writer);
+                }
+            });
+        }
+        let cut = |_| {
+            cutter.set_len(1000).and_then(|()| cutter.set_len(100)).ok()?;
+            rustix::io::ioctl_fionread(&writer).ok()
+        };
+        let sizes = [(); 20].map(cut);
+        is_done.store(true, SeqCst);
+        sizes
+    });
+    assert_eq!(sizes, [Some(100); 20]);
+    drop((cutter, writer));
+    farm.finish();
+}
+
+#[test]
+fn truncates_that_cross_do_not_wait_for_each_other() {
+    let farm = Farm::new(3);
+    fs::write(farm.path(0, "log"), []).unwrap();
+    let files = [0, 1, 2].map(|node| read_write(&farm.path(node, "log")));
+    in_parallel(3, |node| {
+        for size in (0..100).flat_map(|_| [3000, 2000, 1000]) {
+            files[node].set_len(size - node as u64).unwrap();
+        }
+    });
+    let seen = files.each_ref().map(rustix::io::ioctl_fionread);
+    assert_eq!(seen, [Ok(files[0].metadata().unwrap().len()); 3]);
+    drop(files);
+    farm.finish();
+}
+
+#[test]
+fn a_truncate_does_not_wait_for_the_fence_of_a_silent_node() {
+    let farm = Farm::with(2, Setup { mount_options: vec!["--fence-after", "600s"], ..Setup::default() });
+    let cutter = File::create(farm.path(1, "log")).unwrap();
+    cutter.set_len(1000).unwrap();
+    let reader = File::open(farm.path(0, "log")).unwrap();
+    cutter.write_all_at(b"x", 0).unwrap();
+    farm.node(0).pause();
+    cutter.set_len(100).unwrap();
+    farm.node(0).resume();
+    wait_until("the new end", || rustix::io::ioctl_fionread(&reader) == Ok(100));
+    drop((reader, cutter));
     farm.finish();
 }
 

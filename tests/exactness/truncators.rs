@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use rustix::fs::{FallocateFlags, fallocate};
 
 use crate::common::{Farm, Mapping, wait_until};
-use crate::exactness::rig::{Kind, PAGE, confine, read_write};
+use crate::exactness::rig::{PAGE, read_write};
 
 /// `posix_spawn` sleeps uninterruptibly until its child has opened the FIFO, as a call to a hung NFS server would.
 const SLEEPER: &str = "
@@ -19,9 +19,9 @@ print('truncated', flush=True)
 os.posix_spawn('/bin/true', ['true'], {}, file_actions=[(os.POSIX_SPAWN_OPEN, 0, 'fifo', os.O_RDONLY, 0)])
 ";
 
-fn read_beside_a_sleeper(kind: Kind) {
-    let farm = Farm::new(1);
-    farm.spawn(1, |command| confine(kind, command)).wait_until_mounted();
+#[test]
+fn a_job_that_has_truncated_a_file_and_sleeps_elsewhere_holds_up_no_reader() {
+    let farm = Farm::new(2);
     fs::write(farm.path(0, "scene"), "old").unwrap();
     let mut python = Command::new("python3");
     python.args(["-c", SLEEPER]).current_dir(farm.dir());
@@ -35,17 +35,6 @@ fn read_beside_a_sleeper(kind: Kind) {
     assert_eq!(seen, Some(7));
     drop(mapping);
     farm.finish();
-}
-
-#[test]
-fn a_job_that_has_truncated_a_file_and_sleeps_elsewhere_holds_up_no_reader() {
-    read_beside_a_sleeper(Kind::Ordinary);
-}
-
-#[test]
-fn nor_does_it_on_a_node_without_file_handles_or_the_right_to_trace() {
-    read_beside_a_sleeper(Kind::NoHandles);
-    read_beside_a_sleeper(Kind::NoPtrace);
 }
 
 /// A punch stands still at each of these `failpoints`, as it does while the disk is away. Meanwhile a fault has locked the

@@ -10,7 +10,7 @@ use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities, set_keep_c
 
 use super::rig::{as_user, become_user};
 use super::rights::{OPEN_ACL, USER, make};
-use crate::common::{Farm, in_parallel};
+use crate::common::{Farm, in_parallel, wait_until};
 
 #[test]
 fn a_stranger_cannot_open_a_private_fifo() {
@@ -128,6 +128,35 @@ fn an_open_that_is_refused_breaks_no_lease() {
     assert_eq!(said, libc::F_RDLCK.to_string());
 }
 
+/// The kernel has checked the right to search before the `chmod`. It would take a refusal for the end of the name.
+#[test]
+fn a_walk_that_a_chmod_overtakes_detaches_no_mount_and_learns_no_other_name() {
+    let farm = Farm::new(2);
+    farm.shell("mkdir -p 0/dir/other");
+    let walk_beside_chmod = |name: &str| {
+        farm.shell("chmod 755 0/dir");
+        let dir = File::open(farm.path(1, "dir")).unwrap();
+        farm.node(1).set_failpoints("fuse.lookup.begin hold");
+        std::thread::scope(|scope| {
+            let open = || sys::openat(&dir, name, OFlags::PATH, 0.into()).map(drop);
+            let walk = scope.spawn(move || as_user(USER, &[], open));
+            farm.node(1).wait_for_failpoint("fuse.lookup.begin");
+            sys::fchmod(File::open(farm.path(0, "dir")).unwrap(), 0o700.into()).unwrap();
+            farm.node(1).set_failpoints("");
+            walk.join().unwrap()
+        })
+    };
+    // A file that has just been made is looked up at each use.
+    farm.shell("echo mounted > source; touch 0/dir/file; mount --bind source 1/dir/file; touch 0/dir/file");
+    let outcome = walk_beside_chmod("file");
+    assert_eq!(farm.shell("cat 1/dir/file"), "mounted\n");
+    assert_eq!([outcome, walk_beside_chmod("other")], [Ok(()), Err(Errno::ACCESS)]);
+    let later = as_user(USER, &[], || sys::stat(farm.path(1, "dir/file")).err());
+    assert_eq!(later, Some(Errno::ACCESS));
+    farm.shell("umount 1/dir/file");
+    farm.finish();
+}
+
 /// `/proc` goes on showing the capability for the ring's worker.
 #[test]
 fn a_call_through_io_uring_has_no_capability_that_its_thread_has_dropped() {
@@ -193,7 +222,29 @@ fn so_does_a_check_that_stalls_long_after_its_node_has_heard_of_the_removal() {
     });
 }
 
-/// By then the kernel may keep the answer.
+/// No time shows that a check which has read the old mode has ended. It must not find the answer kept.
+#[test]
+fn the_kernel_never_keeps_that_a_directory_has_lost_its_acl() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -m 750 lost plain; setfacl -m u:7001:rx lost; stat ../1/lost ../1/plain");
+    let [lost, plain] = ["lost", "plain"].map(|name| File::open(farm.path(1, name)).unwrap());
+    farm.shell("cd 0; setfacl --set u::rwx,g::x,o::x lost; chmod 711 plain; stat ../1/lost ../1/plain");
+    let asks_for_acl = |dir: &File| {
+        let before = farm.node(1).counter("/fuse/calls/getxattr");
+        as_user(USER, &[], || sys::openat(dir, ".", OFlags::PATH, 0.into()).unwrap());
+        farm.node(1).counter("/fuse/calls/getxattr") - before
+    };
+    let before = farm.node(1).counter("/fuse/calls/getxattr");
+    let for_counters = farm.node(1).counter("/fuse/calls/getxattr") - before;
+    std::thread::sleep(std::time::Duration::from_millis(1200));
+    wait_until("the kernel to keep the other's", || asks_for_acl(&plain) == for_counters);
+    for _ in 0..100 {
+        assert!(asks_for_acl(&lost) > for_counters);
+    }
+    drop((lost, plain));
+    farm.finish();
+}
+
 #[test]
 fn and_a_check_of_a_directory_that_stalls_for_over_a_second() {
     check_beside_the_removal_of_an_acl("mkdir", |dir| {

@@ -20,12 +20,18 @@
 //! | `format-2-flags` | `file-flags`, and files that have each |
 //! | `format-2-wide` | over 1,024 slots, the traits of `racks`, and the terms of `early-fences` |
 //! | `release-0.2.0-quotas` | all that the program of that release writes: its journals, quotas, a trash and sums that it held in memory |
+//! | `release-e0fb3075-quotas-spare` | the same of that commit, with a spare in use and the table's copies beside it |
+//! | `format-2-quotas-spare` | `separate-copies` with a spare in use; `adopted-removals` and such a record |
+//! | `format-2-retained` | `retained-locks`, its trait, and a node that is retained |
+//! | `several-luns/` | a table of LUNs, labels and ticks |
 //!
 //! When the format gains a feature, teach `freeze_a_volume` to use it, and add a volume:
 //!
 //! ```text
 //! ALLMEND_FREEZE=NAME cargo test -p allmend --test system freeze_a_volume -- --ignored
 //! ```
+
+mod luns;
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -35,7 +41,7 @@ use std::process::Command;
 use crate::common::*;
 use allmend_format::slot::{Control, Heartbeat};
 use allmend_format::view::Head;
-use allmend_format::{BLOCK_BYTES, Features, InSector, Plan, SECTOR_BYTES, Slot, Superblock};
+use allmend_format::{BLOCK_BYTES, Feature, Features, InSector, Plan, SECTOR_BYTES, Slot, Superblock};
 
 /// How the name of a volume ends that was frozen in the middle of a repair.
 const HALF_REPAIRED: &str = "-half-repaired";
@@ -77,7 +83,7 @@ const DISCARD: &str = r#"
 
 /// What each node is killed in.
 const HOLES: [[&str; 4]; 2] =
-    [["--punch-hole", "-o1000", "-l1638000", "punched"], ["--zero-range", "-o1000", "-l30000", "zeroed"]];
+    [["--punch-hole", "-o1000", "-l1638000", "punched"], ["--punch-hole", "-o1000", "-l30000", "zeroed"]];
 
 /// Lists all that a program can see, but for inode numbers and the sizes of directories.
 const LIST: &str = r#"
@@ -163,6 +169,19 @@ fn begin_hole(farm: &Farm, node: usize, hole: [&str; 4]) -> Process {
     call
 }
 
+/// The root lies in a spare, which only the table's copies show now.
+fn expect_root_without_the_tables_block(farm: &Farm, image: &Path) {
+    farm.unmount_all();
+    let layout = Superblock::decode(&fs::read(farm.dir().join("raw")).unwrap()[..BLOCK_BYTES]).unwrap();
+    let [first, second] = layout.remap_copy_offsets(false);
+    let lost = [layout.remap_table_offset(), first, second, layout.root().block().offset()];
+    set_fault(farm, &bad_sectors(&lost.map(|offset| (offset, BOTH))));
+    farm.mount(0);
+    farm.must(["trash", "restore", farm.path(0, "attic/last").to_str().unwrap()]);
+    farm.shell("seq 9000 | cmp - 0/new; test $(cat 0/attic/last) = pixels");
+    set_fault(farm, fs::read_to_string(image.with_extension("faults")).unwrap().trim());
+}
+
 /// A flag alone would not show that a later version still reads what its feature writes.
 fn expect_features_in_use(disk: &[u8], superblock: &Superblock) {
     let sector = |offset: u64| disk[offset as usize..].first_chunk().unwrap();
@@ -201,14 +220,23 @@ fn the_volumes_of_earlier_versions_are_replayed_read_and_changed() {
             let report = farm.must(["fsck", &farm.url()]);
             assert!(report.contains("replay"), "{report}");
         }
+        let listing = fs::read_to_string(image.with_extension("txt")).unwrap();
+        let has_damage = image.to_str().unwrap().contains("checksums");
+        farm.spawn(0, |mount| _ = mount.arg("--read-only")).wait_until_mounted();
+        if !has_damage {
+            assert_eq!(farm.shell(LIST), listing, "{image:?}, read-only");
+        }
+        farm.unmount_all();
+        let required = Vec::from_iter(Feature::REQUIRED.iter().map(Feature::to_string));
+        farm.must(["features", "enable", &farm.url(), &required.join(",")]);
         farm.mount(0);
-        if image.to_str().unwrap().contains("checksums") {
+        if has_damage {
             let damaged = File::open(farm.path(0, "damaged")).unwrap();
             let fails = |block: &u64| damaged.read_at(&mut [0], block * BLOCK_BYTES as u64).is_err();
             assert!((0..1280).filter(fails).eq([DAMAGED_BLOCK]));
             farm.shell(REMOVE_DAMAGED);
         }
-        assert_eq!(farm.shell(LIST), fs::read_to_string(image.with_extension("txt")).unwrap(), "{image:?}");
+        assert_eq!(farm.shell(LIST), listing, "{image:?}");
         if image.file_name().unwrap().to_str().unwrap().contains("flags") {
             assert_eq!(farm.shell("lsattr 0/empty 0/unwritten | tr -d -"), "i 0/empty\nadA 0/unwritten\n");
         }
@@ -223,6 +251,10 @@ fn the_volumes_of_earlier_versions_are_replayed_read_and_changed() {
             farm.shell("cd 0/attic; seq 5000 | cmp - old/take/frame; test master -ef old/master");
         }
         farm.shell("cd 0; seq 9000 >>blocks; mv sparse shots/010; rm -r wide; seq 9000 >new");
+        farm.must(["features", "enable", &farm.url(), "all"]);
+        if image.to_str().unwrap().contains("spare") {
+            expect_root_without_the_tables_block(&farm, image);
+        }
         farm.finish();
     });
 }
@@ -314,8 +346,7 @@ fn freeze_a_volume() {
 #[test]
 #[ignore = "it adds a volume to the repository"]
 fn freeze_a_wide_volume() {
-    let image = specimens().join(format!("{}.qcow2", std::env::var("ALLMEND_FREEZE").unwrap()));
-    assert!(!image.exists(), "a frozen volume is never replaced");
+    let image = new_image();
     let mount_options = vec!["--rejoin", "--rack", "r1"];
     let farm = Farm::unformatted(Setup { size: "4400M", mount_options, ..Setup::default() });
     farm.must(["mkfs", &farm.url(), "--slots", "1026", "--journal-size", "4M"]);
@@ -342,9 +373,42 @@ fn freeze_a_wide_volume() {
 
 #[test]
 #[ignore = "it adds a volume to the repository"]
-fn freeze_a_volume_of_a_release() {
+fn freeze_a_volume_with_a_retained_node() {
+    let image = new_image();
+    let setup = Setup {
+        size: "256M",
+        slots: 2,
+        journal_size: "4M",
+        mount_options: vec!["--rejoin"],
+        ..Setup::default()
+    };
+    let farm = Farm::with(2, setup);
+    farm.shell(POPULATE);
+    fs::write(image.with_extension("txt"), farm.shell(LIST)).unwrap();
+    farm.node(0).set_failpoints("cluster.retention.before_end hold");
+    farm.node(1).kill();
+    farm.node(0).wait_for_failpoint("cluster.retention.before_end");
+    farm.node(0).signal_node(Signal::STOP);
+    let superblock = copy_disk(&farm);
+    compress(&farm, &superblock, &image);
+}
+
+fn new_image() -> PathBuf {
     let image = specimens().join(format!("{}.qcow2", std::env::var("ALLMEND_FREEZE").unwrap()));
     assert!(!image.exists(), "a frozen volume is never replaced");
+    image
+}
+
+/// Makes the raw copy.
+fn copy_disk(farm: &Farm) -> Superblock {
+    farm.shell(&format!("qemu-img convert -O raw {} ../raw", lun(farm)));
+    Superblock::decode(&fs::read(farm.dir().join("raw")).unwrap()[..BLOCK_BYTES]).unwrap()
+}
+
+#[test]
+#[ignore = "it adds a volume to the repository"]
+fn freeze_a_volume_of_a_release() {
+    let image = new_image();
     let program = PathBuf::from(std::env::var("ALLMEND_RELEASE").unwrap());
     let farm = Farm::with(
         2,
@@ -356,21 +420,33 @@ fn freeze_a_volume_of_a_release() {
             ..Setup::default()
         },
     );
+    let layout =
+        Superblock::plan(256 << 20, Plan { slots: Some(2), journal_bytes: Some(4 << 20) }, || 1).unwrap();
+    let root = layout.root().block().offset();
+    set_fault(&farm, &bad_sectors(&[(root, WRITES)]));
     farm.shell(POPULATE);
     farm.shell(&format!(
         "{0} quota set 0/shots --bytes 50M --files 1000; mkdir 0/attic; {0} trash enable 0/attic --keep 99y --min-age 0
-        {0} quota set 0/attic --files 9; {DISCARD}",
+        {0} quota set 0/attic --files 9",
         program.display()
     ));
+    farm.shell(DISCARD);
+    // Node 1 dies in the moment before it files this removal. A release has no failpoint to hold it there.
+    fs::write(farm.path(1, "attic/last"), "pixels").unwrap();
+    let attic = File::open(farm.path(1, "attic")).unwrap();
+    fs::remove_file(farm.path(1, "attic/last")).and_then(|()| attic.sync_all()).unwrap();
+    farm.node(1).kill();
+    drop(attic);
+    farm.spawn(1, |command| use_release(command, &program)).wait_until_mounted();
     wait_until("the sweep", || farm.shell("df --output=iused 0/attic | tail -1 | xargs") == "1\n");
     let overwritten = File::options().write(true).open(farm.path(0, "blocks")).unwrap();
     overwritten.write_all_at(b"its sum is unknown", 5000).and_then(|()| overwritten.sync_all()).unwrap();
     File::open(farm.path(1, "")).unwrap().sync_all().unwrap();
     (0..2).for_each(|node| farm.node(node).kill());
     drop(overwritten);
-    farm.shell(&format!("qemu-img convert -O raw {} ../raw", lun(&farm)));
-    let superblock = Superblock::decode(&fs::read(farm.dir().join("raw")).unwrap()[..BLOCK_BYTES]).unwrap();
+    let superblock = copy_disk(&farm);
     compress(&farm, &superblock, &image);
+    fs::write(image.with_extension("faults"), bad_sectors(&[(root, BOTH)]) + "\n").unwrap();
 
     farm.shell(&format!("{} fsck {}", program.display(), farm.url()));
     farm.spawn(0, |command| use_release(command, &program)).wait_until_mounted();
@@ -392,8 +468,7 @@ fn compress(farm: &Farm, superblock: &Superblock, image: &Path) {
 #[test]
 #[ignore = "it adds a volume to the repository"]
 fn freeze_a_volume_with_damaged_data() {
-    let image = specimens().join(format!("{}.qcow2", std::env::var("ALLMEND_FREEZE").unwrap()));
-    assert!(!image.exists(), "a frozen volume is never replaced");
+    let image = new_image();
     let farm = Farm::unformatted(Setup { size: "256M", ..Setup::default() });
     farm.must(["mkfs", &farm.url(), "--slots", "2", "--journal-size", "4M"]);
     farm.mount(0);
@@ -412,8 +487,7 @@ fn freeze_a_volume_with_damaged_data() {
     farm.node(0).wait_for_failpoint("fs.write_back.before_data");
     nodes.iter().for_each(|node| node.kill());
     drop(overwritten);
-    farm.shell(&format!("qemu-img convert -O raw {} ../raw", lun(&farm)));
-    let superblock = Superblock::decode(&fs::read(farm.dir().join("raw")).unwrap()[..BLOCK_BYTES]).unwrap();
+    let superblock = copy_disk(&farm);
     compress(&farm, &superblock, &image);
 
     farm.must(["fsck", &farm.url()]);

@@ -82,23 +82,19 @@ fn a_files_time_of_birth_is_the_same_on_every_node_and_outlasts_its_changes() {
 }
 
 #[test]
-fn a_zeroed_range_reads_as_zeros_on_every_node_and_has_its_space() {
+fn zeroing_a_range_is_refused_and_changes_nothing_and_the_other_modes_go_on() {
     let farm = Farm::new(2);
     let mut expected = contents(1, 100_000);
     fs::write(farm.path(0, "cache"), &expected).unwrap();
     let file = File::options().write(true).open(farm.path(0, "cache")).unwrap();
-    for (flags, start, end) in [
-        (FallocateFlags::KEEP_SIZE, 90_001, 300_000),
-        (FallocateFlags::empty(), 10, 50_001),
-        (FallocateFlags::empty(), 80_000, 200_000),
-    ] {
-        assert!((0..2).all(|node| fs::read(farm.path(node, "cache")).unwrap() == expected));
-        rustix::fs::fallocate(&file, FallocateFlags::ZERO_RANGE | flags, start as u64, (end - start) as u64)
-            .unwrap();
-        let size = if flags.is_empty() { expected.len().max(end) } else { expected.len() };
-        expected.resize(size, 0);
-        expected[start..end.min(size)].fill(0);
+    for flags in [FallocateFlags::KEEP_SIZE, FallocateFlags::empty()] {
+        let outcome = rustix::fs::fallocate(&file, FallocateFlags::ZERO_RANGE | flags, 10, 200_000);
+        assert_eq!(outcome, Err(rustix::io::Errno::OPNOTSUPP));
     }
+    assert!((0..2).all(|node| fs::read(farm.path(node, "cache")).unwrap() == expected));
+    farm.shell("fallocate -p -o 10 -l 200000 0/cache; fallocate -o 10 -l 200000 0/cache");
+    expected.truncate(10);
+    expected.resize(200_010, 0);
     assert!((0..2).all(|node| fs::read(farm.path(node, "cache")).unwrap() == expected));
     assert!(file.metadata().unwrap().blocks() * 512 >= 200_000);
     drop(file);

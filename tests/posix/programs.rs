@@ -203,10 +203,12 @@ fn git_commits_on_one_node_and_passes_its_own_fsck_on_another() {
         git -C 1/work fsck --full --strict; [ -z \"$(git -C 1/work status --porcelain)\" ]
         git clone --bare 1/work 1/hub"
     ));
+    // A clone takes as long as the project is large, so it does not share the rounds' time.
+    in_parallel(3, |node| farm.shell(&format!("git clone $PWD/{node}/hub {node}/clone{node}")));
     in_parallel(3, |node| {
         farm.shell(&format!(
             "{git}
-            hub=$PWD/{node}/hub; git clone $hub {node}/clone{node}; cd {node}/clone{node}
+            cd {node}/clone{node}
             for round in 1 2 3 4 5; do
                 echo $round >> log{node}; git add .; git commit -qm \"{node}.$round\"
                 for try in {{1..50}}; do git pull --rebase && git push && break; done

@@ -42,6 +42,7 @@ class Confirmed(InTurn):
     """A write or a store is confirmed by other means than its own `fsync` or `close`, and at once its node dies with the disk.
 
     The node is busy, or the disk is stopped: then a call that does not wait returns before the periodic commit can hide that."""
+    stores = "must"
     loads, PROMISES = "frames", dict(syncfs="D7 D11", sync="D7 D11", directory="D7", unlock="D12")
     CASES = [("syncfs", False, "stopped"), ("unlock", True, "busy"), ("sync", False, "stopped"), ("directory", True, "busy"), ("syncfs", True, "stopped"), ("syncfs", True, "busy"), ("unlock", True, "stopped")]
 
@@ -88,7 +89,7 @@ class Silent(InTurn):
                 self.observe("F15", (took := now() - start) < 20, "a change waits for over 20 s for a silent node's pages", seconds=took, fault=kind, files=top)
                 found = job.ask("look", k)
                 for promise, is_mapping in ("F13 C5", True), ("F14 C4", False):
-                    wrong = {way: it for way, it in found.items() if ("mapping" in way) == is_mapping and it not in ("new", "EFAULT", "ENOTCONN", "ECONNABORTED", "EIO")}
+                    wrong = {way: it for way, it in found.items() if ("mapping" in way) == is_mapping and it not in ("new", "EFAULT", "ENOTCONN", "ECONNABORTED", "EIO") + ("EPERM",) * (not is_mapping)}
                     self.observe(f"{promise} B9 B10 F2", not wrong, "a silent node's kernel shows old bytes or an old end", wrong=wrong, fault=kind, files=top)
             a.cut(), a.send(signal.SIGKILL if kind == "power-cut" else signal.SIGCONT), run.ended(a), job.kill(), a.mount()
         for k in chosen: os.truncate(f"{b.path}/{top}/{k}", size), self.end_with(f"{b.path}/{top}/{k}", size, b"old")
@@ -123,6 +124,7 @@ class CutAppends(InTurn):
 
 class Databases(Scene):
     """The usual faults, beside a job on each node that inserts into one SQLite database in WAL mode. The jobs outlive their nodes."""
+    stores = "must"
     loads = "frames"
 
     def connect(self): return contextlib.closing(sqlite3.connect(f"{self.run.nodes[0].path}/rows.db", timeout=30, isolation_level=None))
@@ -144,17 +146,17 @@ class Features(Upgrade):
     """`upgrade` with mappings and names too. Features are refused until the last old node is gone; one node goes back and forth; then they are turned on."""
     loads, is_enabled = "frames,publish,cells,maps,saves,names,locks", False
 
-    def states(self): return {it["state"] for it in json.loads(self.run.tool("features list", "--json").stdout)}
+    def states(self): return {it["name"]: it["state"] for it in json.loads(self.run.tool("features list", "--json").stdout)}
 
     def step(self):
         run, last = self.run, self.run.nodes[-1]
         if self.upgraded < len(run.nodes):
-            done = run.tool("features enable", "all")
-            self.observe("O10", done.returncode and f"node{last.i}" in done.stderr and self.states() == {"off"}, "a feature is turned on beside an old node", said=done.stderr[-300:])
+            before, done = self.states(), run.tool("features enable", "all")
+            self.observe("O10", done.returncode and f"node{last.i}" in done.stderr and self.states() == before and set(before.values()) == {"on", "off"}, "a feature is turned on beside an old node", said=done.stderr[-300:])
         elif not self.is_enabled:
             for self.upgraded in last.i, last.i + 1: run.strike("kill", last)
             done, self.is_enabled = run.tool("features enable", "all"), True
-            self.observe("O10", not done.returncode and self.states() == {"on"}, "features cannot be turned on under load", said=done.stderr[-300:])
+            self.observe("O10", not done.returncode and set(self.states().values()) == {"on"}, "features cannot be turned on under load", said=done.stderr[-300:])
             os.mkdir(path := f"{run.dir}/mnt-old")
             done = run.tool("mount", path, program=os.environ["ALLMEND_BEFORE"])
             self.observe("O7 O10", done.returncode and all(it.alive() for it in run.nodes), "an old release takes a volume with new features", said=done.stderr[-300:])
@@ -166,7 +168,7 @@ class Features(Upgrade):
 
 class Bypass(InTurn):
     """A node's control sector takes no more writes, and the node is then killed or paused. The sector is mended only after the recovery."""
-    loads, CASES, CONTROL_SECTORS = "frames,cells,names,publish,locks", [["kill"], ["long-pause"], ["power-cut"]], 33 * BLOCK  # docs/format.md
+    loads, CASES, CONTROL_SECTORS = "frames,cells,names,publish,locks", [["kill"], ["long-pause"], ["power-cut"]], 33 * BLOCK  # crates/format/README.md
     also = dict.fromkeys(["B5", "B6", "B8"], "P19")
 
     def act(self, a, b, name, kind):
@@ -181,7 +183,7 @@ class WeakPreemption(HeldWrites):
 
 class LioReboots(Model):
     """`model` on a disk that restarts as Linux's LIO does. No controller fails, since leaving one of LIO's takes 3 minutes."""
-    also, disk_options = {"P4": "P18"}, ["--fault", "restarts_like_lio=true"]
+    also, disk_options = {"P4": "P18"}, ["--fault", "restarts_like_lio=true", "--fault", "one_portal_group=true"]
 
     def __init__(self, run, kinds): super().__init__(run, ["disk-crash", "disk-crash", "kill", "restart", "long-pause"])
 
@@ -232,7 +234,7 @@ class WrongDisk(Aside):
             if fault:
                 self.observe("O1", is_refused := self.tool("mkfs", "--force").returncode, f"`mkfs` takes a disk with {fault}")
                 if not is_refused: return
-            node, top = self.mount("a")
+            node, top = self.mount("a", *["--read-only"] * bool(fault))
             self.observe("O1 O11", node.poll() is None and trials.read(f"{top}/frame") == b"frame", "a volume does not outlast the trials of its disk")
             node.terminate(), node.wait(60)
 
@@ -246,6 +248,7 @@ class WrongDisk(Aside):
 
 class Large(Model):
     """Faults that end no mount, beside programs that know every byte of a large file: see `large.py`."""
+    stores = None
     FILES = 3
 
     def prepare(self):

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Records what clients send and get back while nodes fail, and judges the record against docs/promises.md. See README.md.
+"""Records what clients send and get back while nodes fail, and judges the record against tests/promises/list.md. See README.md.
 
     ALLMEND=target/release/allmend ./check.py DIR [--nodes 6] [--seconds 60] [--rounds 1] [--faults kill,pause] [--jobs saves,names]
     ALLMEND=target/release/allmend ./check.py DIR --scene full      a script in place of random faults: see scenes.py, aimed.py, lasting.py, keeping.py and edges.py
@@ -19,6 +19,7 @@ now, between, wait_for = time.monotonic, random.uniform, scenes.wait_for
 NODE_FAULTS = ["kill", "restart", "pause", "long-pause", "power-cut", "cut", "long-cut", "pair-cut", "disk-cut"]
 FAULTS = NODE_FAULTS + ["pause", "kill", "two", "disk-crash", "disk-stall", "failover"]
 BYTES, SIZES = ["read", "sendfile", "splice", "mmap"], ["seek", "fstat"]
+STORING_LOADS, STORING_WAYS = {"maps", "direct", "submitted"}, ("store", "direct read", "aio", "io_uring")
 SCENES = scenes.SCENES | aimed.SCENES | lasting.SCENES | keeping.SCENES | edges.SCENES
 
 
@@ -46,8 +47,17 @@ def plan(n):
         handles=[(i, 0, "minter") for i in (0, 1)] + [(i, 0, "bearer") for i in every], chattr=[(0, 0, "protector")] + [(i, 0, "meddler") for i in every],
         fillers=[(i, 7070, "filler", i, k) for i in every for k in range(2)] + [(i, 7071, "settler") for i in (0, 1)], thin=[(i, 7070, "filler", i, 0) for i in every],
         streams=[(0, 7080, "streamer"), (0, 7081, "viewer", "read"), (1, 7081, "viewer", "read"), (2, 7082, "viewer", "read", "copy")],
-        whole=[(i, 0, "overwriter") for i in (0, 0, 1, 2)] + [(i, 0, "onlooker") for i in (0, 3)] + [(0, 0, "backdater")]
+        whole=[(i, 0, "overwriter") for i in (0, 0, 1, 2)] + [(i, 0, "onlooker", way) for i in (0, 3) for way in ("direct", "read")] + [(0, 0, "backdater")]
               + [(i, 0, "cell_reader", "written", *BYTES, "fresh") for i in (1, 2)])
+
+
+def without_stores(job): return [*job[:-1], "pwrite"] if job[0] == "cell_writer" and job[-1] in STORING_WAYS else job
+
+
+def mapping_modes():
+    """Which nodes have `--writable-mappings`, in one round after another."""
+    if SCENE.stores == "must": return ["all"]
+    return ["all", "none", "even"] if SCENE.stores or STORING_LOADS & set(opts.jobs) else ["none"]
 
 
 def sh(*command, ok=True, **kw):
@@ -73,6 +83,7 @@ class Node:
         os.makedirs(self.path, exist_ok=True)
 
     name = property(lambda self: f"{self.i}-{self.epoch}")
+    takes_stores = property(lambda self: self.run.mode == "all" or self.run.mode == "even" and self.i % 2 == 0)
     def alive(self): return opts.local or self.process.poll() is None
 
     def children(self):
@@ -81,7 +92,8 @@ class Node:
         except OSError: return []
 
     def send(self, signal_): self.process.send_signal(signal_)
-    def start(self): return self.run.spawn(f"node{self.i}", *spaces[self.i], self.run.scene.program(self), "mount", URL, self.path, "--name", f"node{self.i}", *self.run.scene.options(self), *opts.mount_with)
+    def start(self): return self.run.spawn(f"node{self.i}", *spaces[self.i], self.run.scene.program(self), "mount", URL, self.path, "--name", f"node{self.i}", *self.run.scene.options(self), *opts.mount_with,
+                                           env=os.environ | {"ALLMEND_WRITABLE_MAPPINGS": str(self.takes_stores), "ALLMEND_BUFFERED": "true"})
 
     def watch(self, process, name):
         def wait():
@@ -100,11 +112,12 @@ class Node:
     def mount(self):
         start, root = now(), os.open(self.path, os.O_PATH)
         if not opts.local:
-            old, process = root, self.start()
             def replaced():
                 if mount_id(fd := os.open(self.path, os.O_PATH)) != mount_id(old): return fd
                 return os.close(fd) or process.poll() is not None and -1
-            root = wait_for(60, replaced)
+            with self.run.scene.mounting():
+                old, process = root, self.start()
+                root = wait_for(60, replaced)
             self.run.event("mount", node=self.i, start=start, ok=root > 0)
             if root <= 0: raise judge.Broken(f"node {self.i} could not mount")
             self.watch(process, f"{self.i}-{self.epoch + 1}")
@@ -116,7 +129,8 @@ class Node:
 
 
 class Run:
-    def __init__(self, directory):
+    def __init__(self, directory, mode):
+        self.mode = mode
         self.dir, self.lock, self.processes, self.clients, self.loaded, self.began = directory, threading.Lock(), [], {}, False, now()
         os.makedirs(f"{directory}/calls")
         self.events, self.nodes = open(f"{directory}/events", "w", buffering=1), [Node(self, i) for i in range(opts.nodes)]
@@ -153,9 +167,11 @@ class Run:
         return process
 
     def client(self, node, uid, *job):
+        job = job if node.takes_stores else without_stores(job)
         record = f"{self.dir}/calls/{job[0]}.{node.name}.{time.monotonic_ns()}"  # A pid can come round again within a round.
         process = self.spawn("clients", sys.executable, "-BS", f"{HERE}/jobs.py", json.dumps([record, node.root, uid, self.began, opts.pace, SCENE.rejoins, job]), pass_fds=[node.root], start_new_session=SCENE.rejoins)
         process.record, process.mount, process.killed, process.where, process.born = record, node.name, None, None, time.time()
+        process.is_named = lambda: not process.killed and process.returncode == -9 and bool(re.search(f"of process group {process.pid} .* its job is killed", open(f"{self.dir}/node{node.i}.log").read()))
         return process
 
     def idle(self, client): return time.time() - (os.path.getmtime(client.record) if os.path.exists(client.record) else client.born)
@@ -169,7 +185,7 @@ class Run:
         while self.loaded or self.clients or old:
             for key, client in [*self.clients.items(), *old]:
                 if client.poll() is not None:
-                    self.event("client", record=os.path.basename(client.record), killed=client.killed, code=client.returncode, where=client.where)
+                    self.event("client", record=os.path.basename(client.record), killed=client.killed, code=client.returncode, where=client.where, is_named=client.is_named())
                     self.clients.pop(key) if self.clients.get(key) is client else old.remove((key, client))
                 elif client.killed and not client.where and now() > client.killed + 1.2: client.where = stacks(client.pid)
                 elif not self.loaded or (key, client) in old and key < now(): kill(client)
@@ -266,7 +282,7 @@ class Run:
         self.scene.tidy(), "chattr" in opts.jobs and self.once(first, "unprotect")
         removed = sh("find", first.path, "-mindepth", "1", "-delete", ok=False)
         has_returned = lambda: os.statvfs(first.path).f_bfree >= free - 16
-        if not wait_for(30, has_returned) and SCENE.rejoins and wait_for(60, has_returned):
+        if not wait_for(30, has_returned) and (SCENE.rejoins or "--rejoin" in opts.mount_with) and wait_for(60, has_returned):
             self.scene.observe("A4", False, "known issue: a fresh mount frees nothing for a minute, for the sake of dead nodes that might rejoin")
         self.event("emptied", missing=free - os.statvfs(first.path).f_bfree, errors=removed.stderr[:300]), self.leave_and_check([first])
 
@@ -297,17 +313,20 @@ if __name__ == "__main__":
                                       ("mount-with", [], items, "more options for every node, as in --mount-with=--birth-times")]:
         parser.add_argument(f"--{name}", default=default, type=kind, help=text)
     parser.add_argument("--judge", action="store_true"), parser.add_argument("--keep-disk", action="store_true"), parser.add_argument("--scene", choices=SCENES)
+    parser.add_argument("--writable-mappings", choices=["all", "none", "even"], help="the nodes that get it. If anything stores, the rounds take these in turn")
     opts = parser.parse_args()
     SCENE = SCENES.get(opts.scene, scenes.Scene)
     opts.jobs = opts.jobs or items(SCENE.loads or "") or [load for load in plan(4) if load not in ("fillers", "whole", "submitted", "rights", "thin", "streams", "claims", "convoys", "series", "handles", "chattr")]
+    modes = [opts.writable_mappings] if opts.writable_mappings else mapping_modes()
+    if SCENE.stores == "must" and modes != ["all"]: parser.error("that scene needs writable mappings on all nodes")
     if opts.local: opts.faults = []
     elif not opts.judge and not os.environ.get("CHECK_UNSHARED"): os.execvpe("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv], os.environ | {"CHECK_UNSHARED": "1"})
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     try:
         spaces = opts.local or opts.judge or network()
         for number in range(0 if opts.judge else opts.rounds):
-            random.seed(seed := opts.seed + number), print(f"round with seed {seed}, load average {os.getloadavg()[0]:.0f}", flush=True)
-            run = Run(f"{opts.dir}/{seed}")
+            random.seed(seed := opts.seed + number), print(f"round with seed {seed}, writable mappings: {(mode := modes[number % len(modes)])}, load average {os.getloadavg()[0]:.0f}", flush=True)
+            run = Run(f"{opts.dir}/{seed}", mode)
             try: run.play()
             except judge.Broken as why: run.event("broken", why=str(why))
             except scenes.NotSet as why: run.event("not set", why=str(why)), run.event("fault", kind="kill", mounts=[n.name for n in run.nodes], fatal=True, start=now())

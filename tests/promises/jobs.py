@@ -559,12 +559,12 @@ def overwriter(g):
         call("pwrite", f"data/whole.{g}", lambda: os.pwrite(fd, data, 0), [tag], True)
 
 
-def onlooker(g):
-    fd, data = hold(f"data/whole.{g}", O_RDONLY | O_CREAT | O_DIRECT), mmap.mmap(-1, 1 << 20)
+def onlooker(g, way):
+    fd, data = hold(f"data/whole.{g}", O_RDONLY | O_CREAT | O_DIRECT * (way == "direct")), mmap.mmap(-1, 1 << 20)
     def read():
         seen = data[:os.preadv(fd, [data], 0)]
         return [[struct.unpack_from("Q", seen)[0], len(seen)]] if seen and seen == seen[:8] * (len(seen) // 8) else runs(seen)
-    while going(30): look("direct", f"data/whole.{g}", read)
+    while going(30): look(way, f"data/whole.{g}", read)
 
 
 def streamer(g):

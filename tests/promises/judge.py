@@ -1,4 +1,4 @@
-"""Judges the records of `check.py` against docs/promises.md. It knows nothing of the file system, and excuses none of its documented limits.
+"""Judges the records of `check.py` against tests/promises/list.md. It knows nothing of the file system, and excuses none of its documented limits.
 
 A crash allows two things only. A change that failed may or may not have happened. A change that returned less than LOSS seconds before its
 node was struck, and that was neither confirmed nor seen on another node, may be lost. Every other change is *firm* from when it returned.
@@ -11,6 +11,7 @@ LOSS, DYING, HANG, UNTOUCHED, RECOVERY, NEVER = 1, 1, 30, 0.1, 2.5, math.inf
 DEAD, SURE = {errno.ENOTCONN, errno.ECONNABORTED, errno.EIO}, {"save", "frame", "create", "O_SYNC", "bump"}  # a SURE change includes its close or sync
 CHANGES = SURE | set("truncate append pwrite store symlink noreplace exchange link mkdir rmdir unlink rename publish delete move set".split()) | {"direct read"}
 WAYS = dict(fresh="C1", audit="C1", read="C2", direct="C2", seek="C3", fstat="C3", stat="C3", sendfile="C4", splice="C4", aio="C4", io_uring="C4", mmap="C5")
+GATED = WAYS.keys() - {"seek", "fstat", "stat", "mmap"} | {"direct read"}  # what passes the read gate
 KINDS = {"cut": "P3", "long-cut": "P1", "pair-cut": "P2", "disk-crash": "P4", "disk-stall": "P4", "disk-cut": "P4", "failover": "P5"}
 fates = collections.defaultdict(collections.Counter)  # for each job, how often a takeover barred it, and how often it went on
 seen, kinds, broken, examples, unset = collections.Counter(), collections.Counter(), collections.defaultdict(collections.Counter), {}, []
@@ -244,14 +245,24 @@ def frames(calls):
         else: note("B2 B3 A2", state in ("absent", "empty", "whole") or state == "part" and c.mount not in struck, f"frames: an unfinished one is {state}", c)
 
 
+def parts_of(reads, torn):
+    """Each write that shows in each read of 1 MiB, or 0 for what is absent. A cached read beside a write may mix them, but none may be stale."""
+    is_short = lambda r: sum(n for _, n in r.val) < 1 << 20 and not (r.last and r.val)
+    is_torn = lambda r: r.val and r.val[0][1] < 1 << 20 and any(tag in torn for tag, _ in r.val)
+    return [(r, tag) for r in reads if not is_torn(r) for tag in {tag for tag, _ in r.val + [[0, 0]] * is_short(r)}]
+
+
 def whole(calls):
-    """Every write covers the file. Only one that a crash has cut short may show in part, and then by sectors."""
+    """Every write covers the file. Only one that a crash has cut short may show in part to a direct read, and then by sectors."""
     writes, reads = [c for c in calls if c.op == "pwrite"], [c for c in calls if c.op == "direct" and not c.err and c.val]
     torn = {w.arg[0] for w in writes if w.firm == NEVER and w.t1 > safe.get(w.mount, NEVER)}
     for r in reads:
         if len(r.val) > 1 and any(tag in torn for tag, _ in r.val): note("A3", all(n % 512 == 0 for _, n in r.val), "whole: a crash tore a sector", r)
         else: note("C12", len(r.val) == 1 and r.val[0][1] == 1 << 20, "whole: a part of a write shows", r)
     register(writes, [(r, r.val[0][0]) for r in reads if len(r.val) == 1], None, lambda r: "B9 C2", "whole")
+    cached = [c for c in calls if c.op == "read" and not c.err]
+    for r in cached: note("B3 A2", all(tag for tag, _ in r.val), "whole: zeros that nobody wrote", r)
+    register(writes, parts_of(cached, torn), 0, lambda r: "B9 C2", "whole")
 
 
 def stream(calls):
@@ -260,7 +271,7 @@ def stream(calls):
     torn, is_whole = {w.arg[0] for w in writes if w.firm == NEVER}, lambda r: not r.val or r.val[0][1] == 1 << 20
     for r in (r for r in reads if not r.last):
         note("C11", is_whole(r) or any(tag in torn for tag, _ in r.val) or any(w.t0 < r.t1 and r.t0 < w.end for w in writes), f"streams: a part of a write shows, by {r.op}", r)
-    register(writes, [(r, r.val[0][0] if r.val else 0) for r in reads if is_whole(r)], 0, lambda r: "B9 " + ("C2" if r.op == "read" else "C4"), "streams")
+    register(writes, parts_of(reads, torn), 0, lambda r: "B9 " + ("C2" if r.op == "read" else "C4"), "streams")
 
 
 def stuffing(calls, space):
@@ -325,12 +336,15 @@ def judge(directory):
             c.job, c.mount, c.confirmed = job, mount, False
             calls.append(c)
         if calls and calls[-1].t1 is None: calls[-1].t1, calls[-1].err = client["at"] if client else NEVER, -1
+        if is_loser := bool(client and client.get("is_named")):  # A successor has killed it, and said so. That counts as a refused question.
+            calls.append(c := Call())
+            c.op, c.obj, c.t0, c.t1, c.err, c.arg, c.val, c.job, c.mount, c.confirmed = "barred", "", client["at"], client["at"], errno.EIO, None, None, job, mount, False
         if client and client["killed"] and client["killed"] < ended and not any(f["start"] < client["at"] and client["killed"] < f["at"] and f["kind"] in ("pause", "long-pause", "power-cut") for f in own):
             note("F7", client["at"] - client["killed"] < DYING, f"a killed {job} lives on for over a second", f"{client['at'] - client['killed']:.1f} s", client, *during(client["killed"], client["at"]))
         replaced, opened = [t for t in takeovers if t.mount == mount], {}
         asked = successors.last_asked(calls)
         if last := successors.fate(calls, replaced, LOSS): mount = last.name
-        is_barred = rejoins and client and client["code"] == jobs.BARRED and calls[-1].t1 > struck.get(mount, NEVER)
+        is_barred = rejoins and client and (is_loser or client["code"] == jobs.BARRED) and calls[-1].t1 > struck.get(mount, NEVER)
         if client and not client["killed"] and not is_barred: note("F1" + " R4" * rejoins, False, f"a {job} ended by itself", client, *calls[-2:])
         if client and calls and any(t.at < calls[0].t0 for t in replaced): note("R5", client["killed"] or is_barred, "a job that began after a takeover is barred", client)
         for t in (t for t in replaced if calls and calls[0].t0 < t.at and t.start < calls[-1].t1 and (t is not last or is_barred)): fates[job][t is last] += 1
@@ -362,6 +376,7 @@ def judge(directory):
                     note("F9", c.t1 - c.t0 < RECOVERY, f"a call in a node's own directory waited over {RECOVERY} s for another node", c, *near)
                     bystanders.append((c, near))
                 elif job == "framer" and not near: usual[c.op] = max(usual[c.op], c.t1 - c.t0 if not c.err else 0)
+            elif c.err == EPERM and c.op in GATED: note("F3", False, "known issue: EPERM for a read that was waiting at the gate", c)
             else: note("F3", answer or c.err in DEAD or c.op == "getcwd" or c.err == errno.EFAULT and c.op in ("mmap", "store", "direct read"), f"{name} from {c.op} on a dying node", c)
             if c.t0 > ended + 1 and c.op not in ("mmap", "store", "close", "offset", "getcwd", "path"): note("F3 F5", c.err, f"a dead mount answers {c.op}", c)
             if c.t0 < ended or not c.err: objects["own" if c.obj.startswith("own") else c.obj].append(c)

@@ -75,6 +75,7 @@ def run_tool(*arguments): os.execve(tool, ["allmend", *arguments], os.environ)
 
 class Sums(Scene):
     """A node closes some files, and is killed or leaves. A bit of every other file is then flipped, and another node goes through them all."""
+    stores = "must"
     loads, FILES, turn, has_been_set = "frames,streams", 42, 0, False
 
     def must_say(self, node, function, *arguments):

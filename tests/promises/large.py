@@ -22,7 +22,7 @@ def put(at, data):
 
 
 def change(node):
-    kind, at, fd = pick(["stream", "stream", "stream", "header", "truncate", "punch", "zero", "reserve", "copy", "sync"]), somewhere(), writers[node]
+    kind, at, fd = pick(["stream", "stream", "stream", "header", "truncate", "punch", "punch", "reserve", "copy", "sync"]), somewhere(), writers[node]
     count = pick([random.randint(1, 70000), random.randint(1, 9 * MIB), MIB * random.randint(1, 9)])
     past.append((kind, node, at, count))
     if kind == "stream":
@@ -30,7 +30,6 @@ def change(node):
     elif kind == "header": put(at := max(0, at - count), (data := noise(100))[:os.pwrite(fd, data, at)])
     elif kind == "truncate": os.ftruncate(fd, at), content.extend(bytes(max(0, at - len(content)))); del content[at:]
     elif kind == "punch": trials.fallocate(fd, 3, at, count), put(at, bytes(max(0, min(count, len(content) - at))))
-    elif kind == "zero": trials.fallocate(fd, 16, at, count), put(at, bytes(count))
     elif kind == "reserve": trials.fallocate(fd, 1, at, count)
     elif kind == "sync": os.fsync(fd)
     else:  # Out to another file, and back in at another place.

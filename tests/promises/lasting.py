@@ -2,7 +2,7 @@
 
 They follow the rules of `scenes.py`.
 """
-import contextlib, datetime, json, os, random, re, signal, subprocess, threading, time
+import contextlib, datetime, json, os, random, re, shutil, signal, subprocess, threading, time
 from scenes import ALLMEND, ORDINARY_LOADS, NotSet, Scene, now, wait_for
 
 between = random.uniform
@@ -13,6 +13,7 @@ class Rejoin(Scene):
     mount_options, rejoins = ["--rejoin"], True
     also = {"B9": "R2", "B2": "R3", "F1": "R4", "N6": "R2", "N1": "R7", "F7": "R1"}
     OWN_FAULTS = ["kill", "pause", "long-pause", "power-cut", "long-cut", "fence", "upgrade"]
+    BY_SIGNAL = 0.5  # The share of upgrades that are reloads. The others are by a second mount.
 
     def prepare(self):
         self.offset = time.time() - now()
@@ -46,7 +47,7 @@ class Rejoin(Scene):
             elif kind == "power-cut": node.cut("0.0.0.0/0"), send(signal.SIGSTOP), fenced(), send(signal.SIGKILL), time.sleep(between(0, 1.5)), node.cut()
             elif kind == "long-cut": node.cut(*(n.address for n in run.nodes if n is not node)), fenced(), time.sleep(between(0, 1.5)), node.cut()
             elif kind == "fence": run.tool("fence", f"node{node.i}")
-            elif random.random() < 0.5: node.process.send_signal(signal.SIGHUP)
+            elif random.random() < self.BY_SIGNAL: node.process.send_signal(signal.SIGHUP)
             else: node.take_over()
             if kind != "pause":
                 wait_for(45, lambda: len(self.mounts(node)) > count or not node.alive())
@@ -54,6 +55,29 @@ class Rejoin(Scene):
 
     def relent(self):
         for node in self.run.nodes: self.run.event("served", node=node.i, times=self.mounts(node))
+
+
+class Reload(Rejoin):
+    """The build in ALLMEND_BEFORE makes the volume and runs every node. Each is reloaded, and all once more with the new features. Only then come faults."""
+    reloads, BY_SIGNAL = 0, 1
+
+    def program(self, node):
+        """Each node has a copy of its own, as each machine has."""
+        if not os.path.exists(path := f"{self.run.dir}/allmend{node.i}"): shutil.copy(os.environ["ALLMEND_BEFORE"], path)
+        return path
+
+    def step(self):
+        nodes = self.run.nodes
+        if self.reloads == 2 * len(nodes): return super().step()
+        if self.reloads == len(nodes): self.observe("O10", not (done := self.run.tool("features enable", "all")).returncode, "the features are refused", said=done.stderr)
+        node, self.reloads = nodes[self.reloads % len(nodes)], self.reloads + 1
+        os.unlink(path := self.program(node)), shutil.copy(shutil.which(ALLMEND), path), self.strike("upgrade", node)
+        def is_new():  # An old node may linger as a zombie, which has no program.
+            with contextlib.suppress(OSError): return [os.readlink(it) for pid in node.children() if os.path.exists(it := f"/proc/{pid}/exe")] == [os.path.realpath(path)]
+        self.observe("R6", wait_for(30, is_new), "a reload leaves the old program", node=node.i)
+
+    def mend(self):
+        if self.reloads < 2 * len(self.run.nodes): raise NotSet("the time did not last for every node")
 
 
 class Quotas(Scene):
@@ -129,4 +153,4 @@ class Scrubs(Scene):
         if not self.finished: raise NotSet("no scrub got to its end")
 
 
-SCENES = {"rejoin": Rejoin, "quotas": Quotas, "scrubs": Scrubs}
+SCENES = {"rejoin": Rejoin, "reload": Reload, "quotas": Quotas, "scrubs": Scrubs}

@@ -6,7 +6,7 @@ A change is *pending* until it has been confirmed, or read on another node. If a
 some first part of them left it, but for sectors that were overwritten. A change on another node that raced that death may have come on top.
 SIGTERM ends it after its next read.
 """
-import collections, ctypes, errno, functools, json, mmap, os, random, signal, sys, time
+import collections, ctypes, errno, functools, json, mmap, os, random, signal, sys, time, traceback
 import jobs, trials
 
 SECTOR, LIMIT = 512, 1 << 20
@@ -67,9 +67,12 @@ class Mount:
         self.node, self.fds, self.at = node, [], None
         try:
             for flags in 0, os.O_DIRECT, os.O_APPEND, os.O_DSYNC: self.fds.append(os.open(f"{paths[node]}/{name}{suffix}", os.O_RDWR | flags))
-            self.fd, self.direct, self.append, self.dsync = self.fds
+            self.fds.append(os.open(f"{paths[node]}/{name}{suffix}", os.O_RDONLY))
+            self.fd, self.direct, self.append, self.dsync, self.cached = self.fds
             if is_mapped:
-                self.at = jobs.raw(jobs.libc.mmap(0, 2 * LIMIT, 3, 1, self.fd, 0))
+                at = jobs.libc.mmap(0, 2 * LIMIT, 3, 1, self.fd, 0)
+                self.takes_stores = at >= 0 or ctypes.get_errno() != errno.ENODEV
+                self.at = jobs.raw(at if self.takes_stores else jobs.libc.mmap(0, 2 * LIMIT, 1, 1, self.cached, 0))
                 self.view = memoryview((ctypes.c_char * (2 * LIMIT)).from_address(self.at)).cast("B")
         except OSError:
             self.close()
@@ -96,7 +99,7 @@ WRITES = dict(write=lambda m, at, data: os.pwrite(m.fd, data, at), direct=lambda
               append=lambda m, at, data: os.write(m.append, data), flag=lambda m, at, data: os.pwritev(m.fd, [data], 0, os.RWF_APPEND),
               copy=lambda m, at, data: (os.lseek(m.fd, at, 0), os.sendfile(m.fd, staged(data), 0, len(data)))[1],
               dsync=lambda m, at, data: os.pwrite(m.dsync, data, at), store=lambda m, at, data: os.preadv(staged(data), [m.view[at:at + len(data)]], 0))
-APPENDS, MODES = ("append", "flag"), dict(allocate=0, reserve=1, punch=3, zero=16)
+APPENDS, MODES = ("append", "flag"), dict(allocate=0, reserve=1, punch=3)
 
 
 def somewhere(size): return min(LIMIT, max(0, pick([0, size, size, random.randint(0, size), random.randint(0, size), random.randint(0, size), size + length()]) // (unit := pick([1, 1, 512, 512 if is_small else 4096])) * unit))
@@ -108,10 +111,10 @@ def change(mount, size):
     kind, at, count = pick([*WRITES, "write", "write", "store", *MODES, "punch", "truncate", "truncate"]), somewhere(size), length()
     if is_small and size > 9000: kind, at = "truncate", pick([0, at // 4])
     if kind in APPENDS: kind, at = (kind, size) if size < LIMIT else ("truncate", at // 8)
-    if kind == "store": kind, count = (kind, min(count, size - at)) if is_mapped and at < size else ("write", count)
+    if kind == "store": kind, count = (kind, min(count, size - at)) if is_mapped and mount.takes_stores and at < size else ("write", count)
     if kind == "copy": count = min(count, 32768)  # A longer one is several writes.
     if kind == "direct": at, count = at // 4096 * 4096, -(-count // 4096) * 4096
-    data = random.randbytes(count) if kind in WRITES else bytes(count) if kind in ("punch", "zero") else None
+    data = random.randbytes(count) if kind in WRITES else bytes(count) if kind == "punch" else None
     before = pending[-1].mount if pending else mount
     pending.append(Change(kind, at, at + count, data, mount, None))
     try:
@@ -137,9 +140,9 @@ def settle(content):
 
 def read(mount):
     """Judges what the mount shows. A look that needs no request comes first, and counts if the mount then answers one."""
-    wanted, way = latest(), pick(["seek", "fstat", "sendfile", "direct"] + ["mmap", "mmap"] * is_mapped)
+    wanted, way = latest(), pick(["seek", "fstat", "sendfile", "direct", "cached"] + ["mmap", "mmap"] * is_mapped)
     try: early = dict(seek=lambda: os.lseek(mount.fd, 0, os.SEEK_END), fstat=lambda: os.fstat(mount.fd).st_size, sendfile=lambda: gathered(lambda: os.sendfile(scratch, mount.fd, 0, 2 * LIMIT)),
-                      direct=lambda: buffer[:os.preadv(mount.direct, [buffer], 0)], mmap=lambda: gathered(lambda: os.write(scratch, mount.view[:len(wanted)])))[way]()
+                      cached=lambda: os.pread(mount.cached, 2 * LIMIT, 0), direct=lambda: buffer[:os.preadv(mount.direct, [buffer], 0)], mmap=lambda: gathered(lambda: os.write(scratch, mount.view[:len(wanted)])))[way]()
     except OSError as error: early = str(error)
     seen = os.pread(mount.fd, 2 * LIMIT, 0)
     os.fstatvfs(mount.fd)  # A read that its node's end cuts short is no answer.
@@ -150,7 +153,7 @@ def read(mount):
         return evidence(len(got)) | dict(wrong=[len(wrong), *wrong[:1], *wrong[-1:]], zeros=not any(got[i] for i in wrong))
     if not has_crashed:
         observe("B9 C2 A2 N8" + " B1 D5" * (not pending), seen == wanted, "a read is wrong", **evidence(seen))
-        observe("B9 " + dict(seek="C3", fstat="C3", sendfile="C4", direct="C2", mmap="C5")[way], early == (len(wanted) if way in ("seek", "fstat") else wanted), f"a look by {way} is wrong", **evidence(early))
+        observe("B9 " + dict(seek="C3", fstat="C3", sendfile="C4", direct="C2", cached="C2", mmap="C5")[way], early == (len(wanted) if way in ("seek", "fstat") else wanted), f"a look by {way} is wrong", **evidence(early))
     else:
         history = ok = next((h for h in histories(base, pending) if seen == wanted or explains(base, h, seen)), None)
         observe("B1 B2 B3 A1 A2" + " A3" * any(c.kind in WRITES for c in pending), ok, "no crash leaves this", base=len(base), **evidence(seen))
@@ -214,5 +217,5 @@ if __name__ == "__main__":
         try: turn(mounts[node])
         except OSError as error:
             is_dead = any(mounts[node].is_dead() or time.sleep(0.1) for _ in range(50))  # A node that is leaving refuses some calls first.
-            observe("F1", is_dead, f"{errno.errorcode[error.errno]} from a node that lives on", node=node, pending=brief(pending), past=past)
+            observe("F1", is_dead, f"{errno.errorcode[error.errno]} from a node that lives on", call=traceback.extract_tb(error.__traceback__)[-1].line, node=node, pending=brief(pending), past=past)
             mounts.pop(node).close()

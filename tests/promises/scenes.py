@@ -7,7 +7,7 @@ import contextlib, glob, json, os, random, re, shutil, signal, socket, subproces
 import trials
 from initiator import CONFLICT, Initiator
 
-BLOCK, SECTOR, HEARTBEATS = 4096, 512, 161 * 4096  # docs/format.md
+BLOCK, SECTOR, HEARTBEATS = 4096, 512, 161 * 4096  # crates/format/README.md
 ORDINARY_LOADS = "saves,logs,cells,names,publish,frames,attributes,locks"
 ALLMEND, now = os.environ.get("ALLMEND", "allmend"), time.monotonic
 
@@ -27,6 +27,7 @@ class Scene:
     """The round without a script: faults at random."""
     size, journal_size, loads, disk_options, mount_options = "1T", "16M", None, [], []
     rejoins = is_limited = False  # Whether mounts outlive their nodes, and whether `full` has a quota.
+    stores = None  # Whether its script stores to mappings: "must", or "may" if it does without on a node that refuses them.
     faults_after_mkfs = []  # Those for which `mkfs` would refuse the disk.
     also = {}  # For a promise that the judge checks in any round, the promise that it stands for in this scene.
     ABOUT = 0.1  # A time that is promised as "about" so many tenths of a second must stay below the next.
@@ -42,6 +43,10 @@ class Scene:
     def options(self, node):
         """What a node is mounted with."""
         return self.mount_options
+
+    def mounting(self):
+        """A context for each fresh mount."""
+        return contextlib.nullcontext()
 
     def furnish(self):
         """Makes what an emptied volume keeps, before its free space is noted."""
@@ -371,6 +376,18 @@ class Unseen(Scene):
 class NoResets(Scene):
     """The usual faults, on an array that refuses to reset its logical unit."""
     loads, faults_after_mkfs = ORDINARY_LOADS, ["refuses_resets=true"]
+    mounts, turn = 0, threading.Lock()
+
+    @contextlib.contextmanager
+    def mounting(self):
+        """A fresh mount would refuse such an array, so it has resets meanwhile."""
+        def count(step):
+            with self.turn:
+                self.mounts += step
+                self.run.disk("faults", f"refuses_resets={str(not self.mounts).lower()}")
+        count(1)
+        try: yield
+        finally: count(-1)
 
 
 class FinePrint(Scene):
@@ -389,6 +406,7 @@ class FinePrint(Scene):
 
 class Refused(Scene):
     """The disk refuses every write under a file, and no spare can take so many. Whoever asks must be told."""
+    stores = "must"
     loads, turn = "frames,names", 0
 
     def step(self):
@@ -450,7 +468,7 @@ class Upkeep(Scene):
         self.observe("D4", (said := self.ask(b, f"cat {name}")) == "frame", "an fsync does not cover what another node wrote", said=said)
 
     def silent_reader(self, a, b, name):
-        """Its bytes would wait for the fence, as the table in docs/recovery.md says, so the file's mode is changed."""
+        """Its bytes would wait for the fence, as the table in crates/cluster/README.md says, so the file's mode is changed."""
         self.must(a, f"echo old > {name}"), self.must(b, f"cat {name} > /dev/null")
         fd, slot = os.open(f"{a.path}/{name}", os.O_RDONLY), self.slot(b)
         with self.fault("long-pause", b, fatal=True):
@@ -547,6 +565,7 @@ class Upkeep(Scene):
 
 class Model(Scene):
     """The usual faults, and crashes of all nodes and the disk, beside programs that know every byte of their files: see `model.py`."""
+    stores = "may"
     loads, FILES = "frames", 16
 
     def prepare(self):
@@ -576,6 +595,7 @@ class Model(Scene):
 
 class Twin(Model):
     """The same faults, beside programs that compare every answer with that of the file system under /var/tmp: see `twin.py`."""
+    stores = None
     FILES = 6
 
     def prepare(self):

@@ -1,7 +1,7 @@
 """What the judge allows on a mount with `--rejoin`.
 
 A client asks its mount three times a second, and after each error, whether it is barred. If the successor says no, the client has *gone on*,
-and is judged as if its node had never failed: it may have lost nothing, and have seen nothing that was lost. Any other client is judged
+and is judged as if its node had never failed: it may have lost nothing, and have seen nothing that was lost. Any other client, such as one that the successor has killed, is judged
 as one of a mount that died at that takeover. An upgrade is no takeover, and excuses nothing.
 """
 import collections, errno

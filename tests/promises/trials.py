@@ -50,19 +50,21 @@ def names(a, b):
 
 @trial("N21")
 def overlay(a, b):
-    """Random calls go through two overlays of one tree, of which one has a local upper layer. Then the other node mounts the layer again."""
+    """Random calls go through two overlays of one tree, of which one has that lower layer on the volume. No node takes an upper layer."""
     def show(top):
         paths = [os.path.join(parent, name) for parent, directories, files in os.walk(top) for name in directories + files]
         return {path[len(top):]: (mode := os.lstat(path).st_mode, stat.S_ISREG(mode) and read(path)) for path in paths}
-    def mount(layer, top):
+    def mount(lower, layer, top):
         for path in f"{layer}/upper", f"{layer}/work", top: os.makedirs(path, exist_ok=True)
-        same(libc.mount(b"none", top.encode(), b"overlay", 0, f"lowerdir=/mnt/lower,upperdir={layer}/upper,workdir={layer}/work,index=off,redirect_dir=on".encode()), 0)
+        return libc.mount(b"none", top.encode(), b"overlay", 0, f"lowerdir={lower}/lower,upperdir={layer}/upper,workdir={layer}/work,index=off,redirect_dir=on".encode())
     same(libc.unshare(0x20000) or libc.mount(b"none", b"/mnt", b"tmpfs", 0, None), 0)
     paths = ["d", "e", "d/d", "f", "g", "d/f", "e/f", "d/d/f", "new", "d/new"]
-    for k, path in enumerate(paths[:-2]): os.makedirs(f"/mnt/lower/{path}") if k < 3 else write(f"/mnt/lower/{path}", os.urandom(5000))
-    mount("/mnt/local", "/mnt/twin")
+    for k, path in enumerate(paths[:-2]):
+        data = os.urandom(5000)
+        for top in "/mnt", a: os.makedirs(f"{top}/lower/{path}") if k < 3 else write(f"{top}/lower/{path}", data)
+    same(mount("/mnt", "/mnt/local", "/mnt/twin"), 0)
     for node in a, b:
-        mount(node, "/mnt/ours")
+        same(mount("/mnt", node, "/mnt/ours"), -1), same(mount(node, "/mnt/changes", "/mnt/ours"), 0)
         for _ in range(60):
             (one, other), data = random.sample(paths, 2), os.urandom(random.randrange(9000))
             call = random.choice([os.rename, os.rename, lambda p, _: os.unlink(p), lambda p, _: os.rmdir(p), lambda p, _: os.mkdir(p), lambda p, _: write(p, data),
@@ -89,12 +91,12 @@ def attributes(a, b):
         os.removexattr(f"{b}/file", name), same(refusal(os.getxattr, f"{a}/file", name), "ENODATA")
 
 
-@trial("N8 A2")
+@trial("N8 A2 A7")
 def holes(a, b):
     here, there, data = create(f"{a}/file"), create(f"{b}/file"), bytearray(os.urandom(3 * MIB))
     os.write(here, data), same(os.pread(there, 4 * MIB, 0), data)
-    for mode, at, size in (3, MIB - 100, MIB + 200), (16, 5000, 9000):  # a punch, and a zeroed range
-        fallocate(here, mode, at, size)
+    for at, size in (MIB - 100, MIB + 200), (5000, 9000):
+        same(refusal(fallocate, here, 16, at, size), "ENOTSUP"), fallocate(here, 3, at, size)
         data[at:at + size] = bytes(size)
         same(os.pread(there, 4 * MIB, 0), data)
     same((os.lseek(there, MIB // 2, os.SEEK_HOLE), os.lseek(there, MIB, os.SEEK_DATA)), (MIB, 2 * MIB))

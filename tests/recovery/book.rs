@@ -9,6 +9,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
+/// The error of a read that was waiting at the gate when its mount ended. No other call may say `EPERM`.
+pub const DENIED_READ: &str = "a read said EPERM";
+
 /// How many names a worker has. The first half are in its own directory.
 pub const NAMES: usize = 8;
 
@@ -108,7 +111,10 @@ fn read(path: &Path) -> io::Result<Option<(Arc<[u8]>, u64)>> {
         opened => opened?,
     };
     let mut bytes = Vec::new();
-    file.read_to_end(&mut bytes)?;
+    file.read_to_end(&mut bytes).map_err(|error| match error.raw_os_error() {
+        Some(libc::EPERM) => io::Error::other(DENIED_READ),
+        _ => error,
+    })?;
     Ok(Some((bytes.into(), file.metadata()?.nlink())))
 }
 

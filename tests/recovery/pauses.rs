@@ -90,6 +90,7 @@ fn pause_until_fenced(has_successor: bool) {
         let (victim, survivors) = rig.victim_and_survivors();
         let session = rig.session(&victim);
         let scene = Scene::cached_on(&victim);
+        let running = session();
         Trap::set(std::slice::from_ref(&victim), &format!("{step} stop")).wait();
         victim.doom();
 
@@ -115,8 +116,12 @@ fn pause_until_fenced(has_successor: bool) {
         }
         let last = session();
         assert_eq!(last.admitted, fenced.admitted, "the disk accepted a write from a fenced node");
-        // If the disk happens to hang up on that write, the node can learn of its fence first. The step is then played again.
-        steps.next_if(|_| last.conflicts > fenced.conflicts);
+        // If the disk has hung up on the node, that can learn of its fence first. Only then is the step played again.
+        let has_tried = steps.next_if(|_| last.conflicts > fenced.conflicts).is_some();
+        assert!(
+            has_tried || last.lost_answers > running.lost_answers,
+            "the node never tried to write, at {step}"
+        );
         assert!(fs::read(survivors[1].path(&scene.name).join("changed")).unwrap() == contents(2, BYTES));
         if has_successor { rig.audit(&victim) } else { rig.recover_and_remount(&[victim]) }
     }

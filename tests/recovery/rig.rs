@@ -16,7 +16,7 @@ use allmend_disk::control::Control;
 use rustix::io::Errno;
 use serde_json::Value;
 
-use super::book::HOT;
+use super::book::{DENIED_READ, HOT};
 use super::worker::{Library, Worker};
 use crate::common::{Farm, Node, Setup, Signal, contents, cores, in_parallel, wait_for, wait_until};
 
@@ -111,8 +111,8 @@ impl Life {
     #[track_caller]
     fn stop_worker(&self) {
         if let Err(error) = self.worker.stop() {
-            let is_excused =
-                self.is_doomed() && Errno::from_io_error(&error).is_some_and(|it| GONE.contains(&it));
+            let is_gone = Errno::from_io_error(&error).is_some_and(|it| GONE.contains(&it));
+            let is_excused = self.is_doomed() && (is_gone || error.to_string() == DENIED_READ);
             assert!(is_excused, "a call on node {} (node{}) failed: {error}", self.id(), self.index);
         }
     }

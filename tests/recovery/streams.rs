@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use super::worker::close;
-use crate::common::{Farm, Setup, contents, cores, in_parallel, wait_until};
+use crate::common::{Farm, Setup, contents, cores, in_parallel, open_direct, wait_until};
 
 const MIB: usize = 1 << 20;
 const FRAME: usize = 12 * MIB;
@@ -62,7 +62,10 @@ impl Streams<'_> {
     }
 
     fn check(&self, node: usize, number: usize) -> io::Result<()> {
-        let (mut file, mut read) = (File::open(self.farm.path(node, number.to_string()))?, vec![0; MIB]);
+        // Only direct reads are large enough for the senders.
+        let path = self.farm.path(node, number.to_string());
+        let mut file = if number.is_multiple_of(4) { File::open(path) } else { open_direct(&path) }?;
+        let mut read = vec![0; MIB];
         for chunk in self.source[number..][..FRAME].chunks(MIB) {
             file.read_exact(&mut read)?;
             assert!(read == chunk, "frame {number} is wrong on node {node}");

@@ -1,7 +1,10 @@
-//! A change that its node has begun and not answered is made once, or fails if the volume cannot tell.
+//! A change that its node has begun and not answered is made once, whatever other nodes have done since.
 
 use super::rig::{Fault, Job, Rig};
 use crate::common::{Farm, Setup, wait_until};
+
+const BEFORE_COMMIT: &str = "journal.commit.before_write hold";
+const AFTER_COMMIT: &str = "journal.commit.after_write hold";
 
 /// Each call, and what `look` then finds in the directories `d` and `e`.
 const CALLS: [(&str, &str); 8] = [
@@ -34,7 +37,7 @@ fn interrupt(rig: &Rig, (before, call): (&str, &str), step: &str, meanwhile: &st
 
 #[test]
 fn a_change_of_names_is_made_once_whether_or_not_its_commit_had_landed() {
-    for step in ["journal.commit.before_write hold", "journal.commit.after_write hold"] {
+    for step in [BEFORE_COMMIT, AFTER_COMMIT] {
         let rig = Rig::new(&[]);
         rig.shell("mkdir 0/d 0/e");
         for (call, names) in CALLS {
@@ -47,7 +50,7 @@ fn a_change_of_names_is_made_once_whether_or_not_its_commit_had_landed() {
 
 #[test]
 fn an_append_is_made_once_whether_or_not_it_had_landed() {
-    for step in ["journal.commit.before_write hold", "journal.commit.after_write hold"] {
+    for step in [BEFORE_COMMIT, AFTER_COMMIT] {
         let rig = Rig::new(&[]);
         rig.put("log", "old");
         let open = "fd = os.open('log', os.O_WRONLY | os.O_APPEND | os.O_SYNC)";
@@ -58,7 +61,34 @@ fn an_append_is_made_once_whether_or_not_it_had_landed() {
 }
 
 #[test]
-fn so_is_one_that_comes_in_pieces() {
+fn so_is_one_to_a_log_that_another_node_has_added_to_since() {
+    for (step, log) in [(BEFORE_COMMIT, "old theirs ours"), (AFTER_COMMIT, "old ours theirs")] {
+        let rig = Rig::new(&[]);
+        rig.put("log", "old");
+        let script =
+            ("fd = os.open('log', os.O_WRONLY | os.O_APPEND); os.fsync(fd)", "os.write(fd, b' ours')");
+        interrupt(&rig, script, step, "printf ' theirs' >> 1/log").expect(&["call: 5"]);
+        assert_eq!(rig.get("log"), log, "{step}");
+        rig.finish();
+    }
+}
+
+#[test]
+fn so_is_a_copy_whose_source_has_changed_since() {
+    for (step, contents) in [(BEFORE_COMMIT, "new"), (AFTER_COMMIT, "old")] {
+        let rig = Rig::new(&[]);
+        rig.put("source", "old");
+        let open =
+            "put('copy', b''); source, fd = os.open('source', os.O_RDONLY), os.open('copy', os.O_WRONLY)";
+        interrupt(&rig, (open, "os.copy_file_range(source, fd, 3)"), step, "printf new 1<> 1/source")
+            .expect(&["call: 3"]);
+        assert_eq!(rig.get("copy"), contents, "{step}");
+        rig.finish();
+    }
+}
+
+#[test]
+fn so_is_an_append_that_comes_in_pieces() {
     let rig = Rig::new(&[]);
     rig.put("log", "old");
     let follower = std::fs::File::open(rig.path(1, "log")).unwrap();
@@ -71,22 +101,56 @@ fn so_is_one_that_comes_in_pieces() {
 }
 
 #[test]
-fn a_change_of_a_file_is_repeated_unless_another_node_has_written_to_it_since() {
-    let rig = Rig::new(&[]);
+fn a_change_of_a_file_comes_before_another_nodes_if_it_had_landed_and_otherwise_after() {
+    // What the file holds if nobody else writes, and if the call comes before and after one who does.
     let calls = [
-        ("os.pwrite(fd, b'BAD', 0) and None", "fuse.write.before_reply hold", "BAD"),
-        ("os.ftruncate(fd, 1)", "fuse.confirm.begin hold", "o"),
-        ("os.posix_fallocate(fd, 0, 4)", "fuse.allocate.before_reply hold", "old\0"),
+        ("os.pwrite(fd, b'BAD', 0) and None", ["BAD", "n", "BAD"]),
+        ("os.ftruncate(fd, 2)", ["ol", "n", "n\0"]),
+        ("os.ftruncate(fd, 4)", ["old\0", "n", "n\0\0\0"]),
     ];
-    for (call, step, contents) in calls {
-        let script = ("fd = os.open('table', os.O_WRONLY)", call);
-        rig.shell("printf old > 1/table");
-        interrupt(&rig, script, step, "").expect(&["call: None"]);
-        assert_eq!(rig.get("table"), contents);
-        rig.shell("printf old > 1/table");
-        interrupt(&rig, script, step, "printf newer > 1/table").expect(&["call: EIO"]);
-        assert_eq!(rig.get("table"), "newer");
+    let rivals = [
+        (BEFORE_COMMIT, "", 0),
+        (AFTER_COMMIT, "", 0),
+        (AFTER_COMMIT, "printf n > 1/table", 1),
+        (BEFORE_COMMIT, "printf n > 1/table", 2),
+    ];
+    for (call, contents) in calls {
+        let rig = Rig::new(&[]);
+        for (step, rival, outcome) in rivals {
+            rig.shell("printf old > 1/table");
+            interrupt(&rig, ("fd = os.open('table', os.O_WRONLY)", call), step, rival)
+                .expect(&["call: None"]);
+            assert_eq!(rig.get("table"), contents[outcome], "{call} at {step}");
+        }
+        rig.finish();
     }
+}
+
+#[test]
+fn nor_is_an_allocation_made_again_after_a_truncate() {
+    let rig = Rig::new(&[]);
+    for (rival, contents) in [("", "old\0"), ("printf n > 1/table", "n")] {
+        rig.shell("printf old > 1/table");
+        let script = ("fd = os.open('table', os.O_WRONLY)", "os.posix_fallocate(fd, 0, 4)");
+        interrupt(&rig, script, "fuse.allocate.before_reply hold", rival).expect(&["call: None"]);
+        assert_eq!(rig.get("table"), contents);
+    }
+    rig.finish();
+}
+
+#[test]
+fn an_overwrite_fails_only_if_it_had_shown_and_has_been_written_over() {
+    let rig = Rig::new(&[]);
+    for (rival, outcome, start) in
+        [("printf end >> 1/table", "call: 3", "BAD"), ("printf new 1<> 1/table", "call: EIO", "new")]
+    {
+        rig.shell("seq 2000 > 1/table");
+        let script = ("fd = os.open('table', os.O_WRONLY)", "os.pwrite(fd, b'BAD', 0)");
+        interrupt(&rig, script, "fs.write_back.before_map hold", rival).expect(&[outcome]);
+        assert!(rig.get("table").starts_with(start));
+    }
+    let line = rig.node(0).wait_for_log("may or may not have made");
+    assert!(["(user 0, \"python3\")", "table\")"].iter().all(|it| line.contains(it)), "{line}");
     rig.finish();
 }
 
@@ -111,6 +175,52 @@ fn a_confirmed_change_is_not_lost_with_a_neighbours_that_came_after_it() {
     rig.finish();
 }
 
+/// The line is in the buffer, or in a commit that has not been answered.
+#[test]
+fn jobs_that_use_a_neighbours_log_go_on_though_a_line_was_under_way() {
+    let looks = [
+        ("os.pread(fd, 3, 0)", "b'old'"),
+        ("os.pread(direct, 3, 0)", "b'old'"),
+        ("os.fstat(fd).st_size in (3, 7)", "True"),
+        ("os.stat('log').st_size in (3, 7)", "True"),
+        ("get('log') in ('old', 'old new')", "True"),
+        ("os.close(os.open('log', os.O_WRONLY | os.O_APPEND))", "None"),
+    ];
+    for step in ["fs.write_back.before_map", "journal.commit.after_write"] {
+        let rig = Rig::new(&[]);
+        rig.shell("head -c 9000 /dev/zero > 1/log; printf old > 1/log; fallocate -n -l 9000 1/log");
+        let follow = |(look, _)| {
+            rig.job(&format!(
+                "fd, direct = os.open('log', os.O_RDONLY), os.open('log', os.O_RDONLY | os.O_DIRECT); pause()
+say('at call'); say({look}); pause('end')"
+            ))
+        };
+        let followers = looks.map(follow);
+        let writer =
+            rig.job("fd = os.open('log', os.O_WRONLY | os.O_APPEND); pause(); os.write(fd, b' new')");
+        rig.set_failpoints(&format!("{step} hold"));
+        writer.go("half");
+        rig.node(0).wait_for_failpoint(step);
+        for job in &followers {
+            job.go("half");
+            job.wait_for_log("at call");
+            let function = || std::fs::read_to_string(format!("/proc/{}/wchan", job.pid())).unwrap();
+            let waits =
+                || ["request_wait", "fuse_", "folio", "page"].iter().any(|it| function().contains(it));
+            wait_until("its look to end or wait", || job.log().contains("at end") || waits());
+        }
+        rig.replace_node(Fault::Kill, || {});
+        writer.expect(&[]);
+        for (job, (_, seen)) in followers.iter().zip(looks) {
+            job.go("end");
+            job.expect(&[seen]);
+            assert!(job.wait().success(), "{}", rig.node(0).log());
+        }
+        assert_eq!(rig.get("log"), "old new");
+        rig.finish();
+    }
+}
+
 #[test]
 fn an_allocation_of_many_steps_is_finished() {
     let setup = Setup { mount_options: vec!["--rejoin"], size: "200T", ..Setup::default() };
@@ -131,4 +241,20 @@ fd = os.open('big', os.O_WRONLY); volume = os.statvfs('.')";
     let call = "os.posix_fallocate(fd, 0, volume.f_blocks * volume.f_frsize - (1 << 30))";
     interrupt(&rig, (open, call), "fuse.allocate.after_change hold", "").expect(&["call: ENOSPC"]);
     rig.finish();
+}
+
+#[test]
+fn an_attribute_or_an_unnamed_file_is_made_once_whether_or_not_it_had_landed() {
+    for step in [BEFORE_COMMIT, AFTER_COMMIT] {
+        let rig = Rig::new(&[]);
+        rig.shell("touch 0/f");
+        for (call, outcome) in [
+            ("os.setxattr('f', 'user.a', b'x', os.XATTR_CREATE) or os.listxattr('f')", "call: ['user.a']"),
+            ("os.removexattr('f', 'user.a') or os.listxattr('f')", "call: []"),
+            ("os.write(os.open('.', os.O_TMPFILE | os.O_RDWR), b'new')", "call: 3"),
+        ] {
+            interrupt(&rig, ("", call), step, "").expect(&[outcome]);
+        }
+        rig.finish();
+    }
 }

@@ -160,12 +160,15 @@ fn a_takeover_leaves_none_of_its_own_closes_waiting() {
 #[test]
 fn a_successor_serves_before_it_has_lowered_every_size() {
     let rig = Rig::new(&[]);
-    rig.shell("cd 1; for name in $(seq 640); do echo > $name; done");
+    rig.shell("cd 1; for name in $(seq 640); do echo long > $name; done");
     let job = rig.job(
         "files = [os.open(name, os.O_RDONLY) for name in os.listdir()]; pause()
 say({(os.read(fd, 9), os.lseek(fd, 0, os.SEEK_END), os.fstat(fd).st_size) for fd in files})",
     );
-    rig.replace_node(Fault::Kill, || rig.node(0).set_later_failpoints("fuse.own_stat.begin hold"));
+    rig.replace_node(Fault::Kill, || {
+        rig.shell("cd 1; for name in $(seq 640); do echo > $name; done");
+        rig.node(0).set_later_failpoints("fuse.own_stat.begin hold");
+    });
     let log = rig.node(0).log();
     assert!(log.rsplit_once(allmend_rig::MOUNTED).unwrap().0.matches("fuse.own_stat.begin").count() < 640);
     rig.set_failpoints("");

@@ -1,6 +1,7 @@
-//! No job goes on that may have lost something, and no other job is barred with it.
+//! No job goes on that may have lost something, and no other job is killed with it.
 
 use super::rig::{FAULTS, Fault, Job, NO_COMMITS, Rig};
+use crate::common::wait_until;
 
 /// Opens `lost`, and writes to it once the test has seen to it that this is lost.
 const LOSE: &str = "def lose():
@@ -28,7 +29,7 @@ fn a_job_that_has_lost_a_write_fails_and_the_write_never_lands() {
             "fd = lose(); pause(); attempt('put', lambda: put('done')); attempt('close', lambda: os.close(fd))",
         );
         rig.replace_node(fault, || rig.put("lost", "new"));
-        job.expect(&["put: EIO", "close: EIO"]);
+        job.expect_killed(&[]);
         neighbour.expect(&["put: done"]);
         assert_eq!(rig.shell("cat 0/lost 1/lost; ls 1"), "newnewlost\nother\n");
         rig.finish();
@@ -54,7 +55,7 @@ fn so_does_one_that_has_only_read_that_write() {
     }
     rig.replace_node(Fault::Kill, || {});
     witnesses.iter().chain([&bystander]).for_each(|job| job.go("seen"));
-    witnesses.iter().for_each(|job| job.expect(&["b'BAD'", "put: EIO"]));
+    witnesses.iter().for_each(|job| job.expect_killed(&["b'BAD'"]));
     bystander.expect(&["b'fine'", "put: done"]);
     rig.finish();
 }
@@ -74,27 +75,135 @@ fn so_does_one_that_held_a_lock_but_not_one_that_had_let_go() {
         ))
     };
     let jobs = Vec::from_iter(locks.iter().enumerate().map(script));
-    rig.replace_node(Fault::Pause, || _ = rig.shell("flock 1/lock0 true"));
-    jobs.iter().zip(["put: EIO", "put: EIO", "put: done"]).for_each(|(job, outcome)| job.expect(&[outcome]));
+    rig.replace_node(Fault::Pause, || {
+        rig.shell("flock 1/lock0 true");
+        rig.start_job(1, "fcntl.lockf(os.open('lock1', os.O_WRONLY), fcntl.LOCK_EX); fcntl.lockf(os.open('lock2', os.O_WRONLY), fcntl.LOCK_EX)").expect(&[]);
+    });
+    jobs[..2].iter().for_each(|job| job.expect_killed(&[]));
+    jobs[2].expect(&["put: done"]);
+    let log = rig.node(0).log();
+    assert!(log.lines().any(|it| it.contains(r#"(user 0, "python3") has lost an advisory lock"#) && it.contains("lock0")), "{log}");
     rig.finish();
 }
 
 #[test]
-fn a_job_takes_in_its_other_steps_and_children_that_have_left_its_session() {
+fn a_job_takes_in_its_group_and_all_descendants_whatever_their_session_or_user() {
     let rig = Rig::buffering();
     let job = loser(
         &rig,
-        "def detached(name, wait): os.setsid(); wait and pause('child'); attempt(name, lambda: put(name))
-early = child(lambda: detached('early', True))
-lose(); pause()
-ending(child(lambda: detached('late', False))); ending(child(lambda: attempt('step', lambda: put('step'))))
-open(GO + '.child', 'w'); ending(early)",
+        "def script():
+    os.setsid()
+    child(lambda: park('step'))
+    child(lambda: (os.setsid(), os.setuid(7001), child(lambda: (os.setsid(), park('grandchild'))), park('child')))
+    ending(child(lambda: child(lambda: (os.setpgid(0, 0), park('orphan')))))
+    ending(child(lambda: (lose(), park()))); say('the script goes on')
+say(ending(child(script)))",
     );
-    job.wait_for_log("at child");
+    ["step", "child", "grandchild", "orphan"]
+        .iter()
+        .for_each(|name| _ = job.wait_for_log(&format!("at {name}")));
     rig.replace_node(Fault::Kill, || {});
-    // The list must outlive the node that made it.
-    rig.upgrade();
-    job.expect(&["late: EIO", "step: EIO", "early: EIO"]);
+    job.expect_parked_killed(5);
+    job.expect(&["-9"]);
+    rig.finish();
+}
+
+/// `su` and `sudo` stop themselves when their child stops, and nobody would wake them.
+#[test]
+fn a_losers_starter_sees_it_die_and_never_stop() {
+    let rig = Rig::new(&[]);
+    rig.put("lock", "x");
+    let starter = rig.job(
+        "step = child(lambda: (os.setsid(), fcntl.flock(os.open('lock', os.O_RDONLY), fcntl.LOCK_EX), park()))
+status = os.waitpid(step, os.WUNTRACED)[1]; say('stopped' if os.WIFSTOPPED(status) else os.WTERMSIG(status))",
+    );
+    rig.lose_locks_of("lock");
+    starter.expect(&["9"]);
+    rig.finish();
+}
+
+#[test]
+fn a_stranger_is_not_killed_that_has_been_given_a_losers_id() {
+    let rig = Rig::buffering();
+    let _writer = loser(&rig, "lose(); pause()");
+    let agent = rig.job(
+        "import ctypes, struct
+def child_with_id(id, work):
+    ids = ctypes.c_int(id); arguments = struct.pack('11Q', 0, 0, 0, 0, 17, 0, 0, 0, ctypes.addressof(ids), 1, 0)
+    CLONE3 = 435; pid = ctypes.PyDLL(None).syscall(CLONE3, arguments, ctypes.c_long(len(arguments)))
+    if pid == 0: work(); os._exit(0)
+    assert pid == id
+first = child(lambda: (os.setsid(), os.stat('lost'), pause()))
+say(ending(first)); time.sleep(0.05)  # Linux counts a start in hundredths of a second.
+child_with_id(first, lambda: (os.setsid(), pause('stranger'))); say(ending(first))",
+    );
+    rig.replace_node(Fault::Kill, || {
+        agent.go("half");
+        agent.wait_for_log("at stranger");
+    });
+    assert!(rig.node(0).log().contains("so every call of that group fails"));
+    agent.go("stranger");
+    agent.expect(&["0", "0"]);
+    rig.finish();
+}
+
+/// Its later step would do what `before_step` says, and then write over the next holder's frame.
+fn lose_a_scripts_lock(rig: &Rig, before_step: &str) {
+    let starter = rig.job(&format!(
+        "script = 'echo; read go; bash -ec \"$0\"; true'
+job = subprocess.Popen(['flock', 'lock', 'bash', '-ec', script, '{before_step}; echo stale > frame'], stdin=-1, stdout=-1, start_new_session=True)
+job.stdout.readline(); pause(); job.communicate(b'\\n'); say(job.returncode)"
+    ));
+    rig.replace_node(Fault::Kill, || {
+        _ = rig.shell("flock 1/lock sh -c 'printf newer > 1/frame; sync 1/frame'")
+    });
+    starter.expect(&["-9"]);
+    assert_eq!(rig.get("frame"), "newer");
+}
+
+#[test]
+fn no_step_outlives_its_scripts_lock() {
+    let rig = Rig::new(&[]);
+    lose_a_scripts_lock(&rig, "true");
+    rig.finish();
+}
+
+#[test]
+fn no_step_outlives_its_scripts_lock_in_another_control_group() {
+    if std::env::var_os("ALLMEND_TEST_GUEST").is_none() {
+        return allmend_env::skipped("it makes a control group, so it runs only in a guest");
+    }
+    let rig = Rig::new(&[]);
+    rig.shell("mkdir ../groups; mount -t cgroup2 none ../groups; mkdir ../groups/allmend-step");
+    lose_a_scripts_lock(&rig, &format!("echo $$ > {}/groups/allmend-step/cgroup.procs", rig.dir().display()));
+    rig.shell("rmdir ../groups/allmend-step; umount ../groups");
+    rig.finish();
+}
+
+#[test]
+fn a_mount_outlives_the_job_that_has_started_it() {
+    let rig = Rig::new(&[]);
+    rig.put("lock", "x");
+    rig.node(0).leave();
+    let script = rig.spawn(0, |command| {
+        let mut shell = std::process::Command::new("sh");
+        let text =
+            r#""$@" & until [ -e $0 ]; do sleep 0.05; done; flock $0 sh -c "echo locked $!; sleep 999"; echo status $?; wait"#;
+        shell.args(["-c", text]).arg(rig.path(0, "lock")).arg(command.get_program()).args(command.get_args());
+        shell.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        std::os::unix::process::CommandExt::process_group(&mut shell, 0);
+        *command = shell;
+    });
+    script.wait_for_log("locked ");
+    let supervisor = script.log().lines().find_map(|it| it.strip_prefix("locked ")?.parse().ok()).unwrap();
+    let node = allmend_rig::child_of(rustix::process::Pid::from_raw(supervisor).unwrap()).unwrap();
+    rig.shell(&format!(
+        "kill -STOP {supervisor}; kill -9 {node}; flock 1/lock true; kill -CONT {supervisor}"
+    ));
+    script.wait_for_log("status 137");
+    assert_eq!(rig.shell("cat 0/lock"), "x");
+    rig.shell(&format!("kill {supervisor}"));
+    script.wait();
     rig.finish();
 }
 
@@ -128,43 +237,12 @@ fn an_agent_and_its_other_jobs_go_on_though_they_share_the_losers_session() {
         &rig,
         "def job(work): return child(lambda: (os.setpgid(0, 0), work()))
 other = job(lambda: (pause('other'), attempt('other', lambda: put('other'))))
-ending(job(lambda: (lose(), pause(), attempt('loser', lambda: put('loser')))))
+say(ending(job(lambda: (lose(), pause(), attempt('loser', lambda: put('loser'))))))
 open(GO + '.other', 'w'); ending(other)
 ending(job(lambda: attempt('later', lambda: put('later')))); attempt('agent', lambda: put('agent'))",
     );
     rig.replace_node(Fault::Kill, || {});
-    agent.expect(&["loser: EIO", "other: done", "later: done", "agent: done"]);
-    rig.finish();
-}
-
-#[test]
-fn an_agent_that_keeps_its_jobs_in_its_own_group_starts_good_ones_once_the_loser_has_failed() {
-    let rig = Rig::buffering();
-    let agent = loser(
-        &rig,
-        "first = child(lambda: (lose(), pause('fail'), attempt('loser', lambda: put('loser'))))
-while not os.path.exists(GO + '.open'): time.sleep(0.005)
-pause(); ending(child(lambda: attempt('too soon', lambda: put('soon'))))
-open(GO + '.fail', 'w'); ending(first)
-ending(child(lambda: ending(child(lambda: attempt('later', lambda: put('later'))))))",
-    );
-    agent.wait_for_log("at fail");
-    rig.replace_node(Fault::Kill, || {});
-    agent.expect(&["too soon: EIO", "loser: EIO", "later: done"]);
-    rig.finish();
-}
-
-#[test]
-fn an_agent_that_has_itself_lost_something_still_launches_jobs_as_their_users() {
-    let rig = Rig::buffering();
-    rig.shell("chmod 777 1");
-    let agent = loser(
-        &rig,
-        "lose(); pause(); attempt('agent', lambda: put('agent'))
-ending(child(lambda: (os.setsid(), os.setuid(7001), attempt('job', lambda: put('job')))))",
-    );
-    rig.replace_node(Fault::Kill, || {});
-    agent.expect(&["agent: EIO", "job: done"]);
+    agent.expect(&["-9", "other: done", "later: done", "agent: done"]);
     rig.finish();
 }
 
@@ -180,7 +258,7 @@ def serve(work): thread = threading.Thread(target=work); thread.start(); thread.
 serve(lose); pause(); os.seteuid(7001); serve(lambda: attempt('client', lambda: put('client')))",
     );
     rig.replace_node(Fault::Kill, || {});
-    gateway.expect(&["client: EIO"]);
+    gateway.expect_killed(&[]);
     rig.job("pause(); os.seteuid(7001); attempt('client', lambda: put('client'))").expect(&["client: done"]);
     rig.finish();
 }
@@ -191,7 +269,7 @@ fn the_close_of_a_descriptor_whose_write_is_lost_fails_in_any_process() {
     rig.put("lost", "old");
     let agent = rig.job(
         "fd = os.open('lost', os.O_WRONLY); pause()
-ending(child(lambda: (os.setpgid(0, 0), os.write(fd, b'BAD'), pause('written'), attempt('job', lambda: put('job')))))
+say(ending(child(lambda: (os.setpgid(0, 0), os.write(fd, b'BAD'), pause('written'), attempt('job', lambda: put('job'))))))
 attempt('close', lambda: os.close(fd)); attempt('agent', lambda: put('agent'))",
     );
     rig.set_failpoints(NO_COMMITS);
@@ -199,7 +277,7 @@ attempt('close', lambda: os.close(fd)); attempt('agent', lambda: put('agent'))",
     agent.wait_for_log("at written");
     rig.replace_node(Fault::Kill, || {});
     agent.go("written");
-    agent.expect(&["job: EIO", "close: EIO", "agent: done"]);
+    agent.expect(&["-9", "close: EIO", "agent: done"]);
     rig.finish();
 }
 
@@ -215,7 +293,7 @@ def store():
 storer = child(store); pause(); say(ending(storer)); attempt('put', lambda: put('done'))",
         );
         rig.replace_node(fault, || rig.put("mapped", "new"));
-        job.expect(&["-7", "put: EIO"]);
+        job.expect_killed(&[]);
         assert_eq!(rig.shell("sync 0; cat 0/mapped 1/mapped"), "newnew");
         rig.finish();
     }
@@ -223,7 +301,7 @@ storer = child(store); pause(); say(ending(storer)); attempt('put', lambda: put(
 
 /// Its mapping has no page at the time of the fence, and its descriptor may be another job's.
 #[test]
-fn a_barred_job_cannot_store_to_pages_that_a_neighbour_has_filled_again() {
+fn a_loser_cannot_store_to_pages_that_a_neighbour_has_filled_again() {
     let rig = Rig::with_writable_mappings(&["--confirm-within", "5ms"]);
     ["own", "inherited"].iter().for_each(|name| rig.put(name, "old"));
     let job = loser(
@@ -232,14 +310,14 @@ fn a_barred_job_cannot_store_to_pages_that_a_neighbour_has_filled_again() {
 def job():
     os.setpgid(0, 0); maps = [mmap.mmap(fd, 0) for fd in (os.open('own', os.O_RDWR), inherited)]; lose(); pause()
     for pages in maps: say(ending(child(lambda: pages.write(b'BAD'))))
-ending(child(job))",
+say(ending(child(job)))",
     );
     rig.replace_node(Fault::Kill, || {});
     let neighbour = rig.job(
         "maps = [mmap.mmap(os.open(name, os.O_RDWR), 0) for name in ('own', 'inherited')]; [pages[:] for pages in maps]; pause()
 say([pages[:] for pages in maps])",
     );
-    job.expect(&["-7", "-7"]);
+    job.expect(&["-9"]);
     neighbour.expect(&["[b'old', b'old']"]);
     assert_eq!(rig.get("own") + &rig.get("inherited"), "oldold");
     rig.finish();
@@ -263,8 +341,45 @@ fn a_job_fails_that_may_have_seen_an_old_page_but_not_if_its_file_is_unchanged()
         std::thread::sleep(allmend_cluster::Timing::LEASE_MARGIN);
         kill_process(watchdog, Signal::CONT).unwrap();
     });
-    changed.expect(&["put: EIO"]);
+    changed.expect_killed(&[]);
     same.expect(&["put: done"]);
+    rig.finish();
+}
+
+/// All three of the mount's processes stand still. One of the files has long been quiet.
+#[test]
+fn nor_if_its_successor_is_prompt_since_every_change_waits_for_that() {
+    use rustix::process::{Signal, kill_process};
+    const CHANGES: [(&str, &str, &str); 4] = [
+        ("appended", "os.pwrite(fd, b'er', 3)", "older"),
+        ("overwritten", "os.write(fd, b'new')", "new"),
+        ("quiet", "os.write(fd, b'new')", "new"),
+        ("emptied", "os.ftruncate(fd, 0)", ""),
+    ];
+    let rig = Rig::new(&[]);
+    CHANGES.iter().for_each(|(name, ..)| rig.put(name, "old"));
+    rig.shell("touch -d 2020-01-01 1/quiet");
+    [1, 2].iter().for_each(|node| rig.node(*node).set_failpoints("cluster.retention.before_end hold"));
+    let readers = CHANGES.map(|(name, ..)| {
+        rig.job(&format!(
+            "fd = os.open('{name}', os.O_RDONLY); os.read(fd, 9); pause(); say(os.pread(fd, 9, 0))"
+        ))
+    });
+    wait_until("the pins", || rig.node(0).counter("/fuse/tails") == 4);
+    let watchdog = allmend_rig::child_of(super::rig::node_of(&rig.node(0))).unwrap();
+    kill_process(watchdog, Signal::STOP).unwrap();
+    let mut writers = Vec::new();
+    rig.replace_node(Fault::Pause, || {
+        let change = |(name, call, _)| format!("fd = os.open('{name}', os.O_WRONLY); {call}");
+        writers.extend(CHANGES.map(|it| rig.start_job(1, &change(it))));
+        wait_until("the changes to wait", || rig.node(1).log().matches("which was reading it").count() >= 4);
+        assert_eq!(rig.shell("cd 2; cat appended overwritten quiet emptied"), "old".repeat(4));
+        std::thread::sleep(allmend_cluster::Timing::LEASE_MARGIN);
+        kill_process(watchdog, Signal::CONT).unwrap();
+    });
+    writers.iter().for_each(|job| job.expect(&[]));
+    readers.iter().zip(CHANGES).for_each(|(job, (.., new))| job.expect(&[&format!("b'{new}'")]));
+    [1, 2].iter().for_each(|node| rig.node(*node).clear_failpoints());
     rig.finish();
 }
 
@@ -308,26 +423,29 @@ fn nor_if_its_node_hears_only_later_that_its_last_heartbeat_had_landed() {
 fn the_mount_dies_if_a_loser_cannot_be_kept_from_it() {
     let rig = Rig::new(&[]);
     rig.put("lost", "old");
-    // The node gets a PID namespace of its own, so that it cannot see who calls.
+    // The node gets a PID namespace of its own, whose `init` takes the lock.
     rig.node(0).leave();
     let mount = rig.spawn(0, |command| {
         let mut inside = std::process::Command::new("unshare");
-        inside.args(["--pid", "--kill-child", "--mount-proc", "sh", "-c", r#""$@"; echo "exit $?""#, "sh"]);
+        let init = r#"import fcntl, os, subprocess, sys, time
+mount = subprocess.Popen(sys.argv[2:])
+while not os.path.exists(sys.argv[1]): time.sleep(0.005)
+fcntl.flock(os.open(sys.argv[1], os.O_RDONLY), fcntl.LOCK_EX); print('init has locked'); print('exit', mount.wait())"#;
+        inside.args(["--pid", "--kill-child", "--mount-proc", "python3", "-uc", init]).arg(rig.path(0, "lost"));
         inside.arg(command.get_program()).args(command.get_args());
         inside.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
         *command = inside;
     });
     mount.wait_until_mounted();
     let shell = allmend_rig::child_of(rustix::process::Pid::from_raw(mount.pid() as i32).unwrap()).unwrap();
-    let job = rig.job(&format!(
-        "fd = os.open('/proc/{}/root' + ROOT + 'lost', os.O_RDONLY); fcntl.flock(fd, fcntl.LOCK_EX); pause()",
-        shell.as_raw_pid()
-    ));
+    mount.wait_for_log("init has locked");
     let node = allmend_rig::child_of(shell).and_then(allmend_rig::child_of).unwrap();
-    rustix::process::kill_process(node, crate::common::Signal::KILL).unwrap();
+    let supervisor = allmend_rig::child_of(shell).unwrap();
+    rig.shell(&format!(
+        "kill -STOP {supervisor}; kill -9 {node}; flock 1/lost true; kill -CONT {supervisor}"
+    ));
     mount.wait_for_log("cannot be kept from the mount");
     mount.wait_for_log("exit 1");
-    job.expect(&[]);
     mount.wait();
     rig.finish();
 }
@@ -338,13 +456,11 @@ fn a_daemon_fails_that_has_kept_the_lock_of_a_job_that_has_ended() {
     rig.put("lock", "x");
     let starter = rig.job(
         "fcntl.flock(os.open('lock', os.O_RDONLY), fcntl.LOCK_EX)
-child(lambda: (os.setsid(), pause(), attempt('daemon', lambda: put('guarded'))))",
+child(lambda: (os.setsid(), park()))",
     );
     starter.wait();
-    rig.replace_node(Fault::Kill, || {});
-    starter.go("half");
-    crate::common::wait_until("the daemon", || starter.log().contains("daemon: "));
-    starter.expect(&["daemon: EIO"]);
+    rig.lose_locks_of("lock");
+    starter.expect_parked_killed(1);
     rig.finish();
 }
 
@@ -362,7 +478,7 @@ attempt('unlock', lambda: fcntl.flock(fd, fcntl.LOCK_UN)); attempt('put', lambda
         job.go("half");
         job.wait_for_log("at unlock");
     });
-    job.expect(&["unlock: EIO", "put: EIO"]);
+    job.expect_killed(&[]);
     rig.finish();
 }
 
@@ -379,13 +495,13 @@ while string_at(pages, 3) != b'BAD': pass
 say(string_at(pages, 3)); libc.munmap(c_void_p(pages), 3); pause('closed'); attempt('put', lambda: put('done'))",
     );
     // No write-back gets as far as to be entered.
-    rig.set_failpoints("fuse.write_mapped.before_write hold");
+    rig.node(0).hold_write_backs();
     [&witness, &storer].iter().for_each(|job| job.go("half"));
     witness.wait_for_log("at closed");
     crate::common::wait_until("the release", || rig.node(0).counter("/fuse/open") == 1);
     rig.replace_node(Fault::Kill, || {});
     witness.go("closed");
-    witness.expect(&["b'BAD'", "put: EIO"]);
+    witness.expect_killed(&["b'BAD'"]);
     rig.finish();
 }
 
@@ -415,20 +531,24 @@ os.copy_file_range(*ends, 3); pause('copied'); attempt('close', lambda: os.close
     job.wait_for_log("at copied");
     rig.replace_node(Fault::Kill, || {});
     job.go("copied");
-    job.expect(&["close: EIO"]);
+    job.expect_killed(&[]);
     rig.finish();
 }
 
 /// The read gate must open the file of each read that it has held up, though the successor has disowned this one.
 #[test]
-fn a_barred_jobs_read_that_has_waited_at_the_gate_says_eio() {
+fn a_loser_ends_though_its_read_waits_at_the_gate() {
     let rig = Rig::with_writable_mappings(&[]);
     rig.put("cache", "old");
     let job = rig.job(
         "fd = os.open('cache', os.O_RDWR); pages = mmap.mmap(fd, 0); pages[0]; pause(); say('at call')
 attempt('read', lambda: os.pread(fd, 9, 0))",
     );
-    rig.replace_node(Fault::Kill, || job.go_until_asleep_in(&["fanotify"]));
-    job.expect(&["read: EIO"]);
+    rig.replace_node(Fault::Kill, || {
+        // The gate stays open until the lease would have ended, which the recovery outlasts.
+        wait_until("the recovery", || (1..3).any(|node| rig.node(node).log().contains("is recovered")));
+        job.go_until_asleep_in(&["fanotify"]);
+    });
+    job.expect_killed(&[]);
     rig.finish();
 }

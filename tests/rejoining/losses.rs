@@ -8,14 +8,7 @@ use allmend_env::known_bug;
 
 use super::jobs::loser;
 use super::rig::{Fault, Job, NO_COMMITS, Rig, mounts, node_of};
-use crate::common::{Farm, Signal, wait_for, wait_until};
-
-/// For a job that leaves its last word to a process that it does not wait for.
-fn expect_of_daemon(job: &Job, line: &str) {
-    job.go("half");
-    wait_until("the daemon", || job.log().contains("daemon: "));
-    job.expect(&[line]);
-}
+use crate::common::{Farm, Setup, Signal, wait_for, wait_until};
 
 #[test]
 fn another_jobs_fsync_fails_once_for_a_write_that_is_lost() {
@@ -122,11 +115,12 @@ fn whoever_has_inherited_a_lost_lock_or_mapping_fails() {
         rig.shell("chmod 777 1; printf old > 1/file");
         let agent = rig.job(&format!(
             "fd = os.open('file', os.O_RDWR); {by_agent}
-job = child(lambda: (os.setsid(), os.setuid(7001), {by_job}, pause(), attempt('job', lambda: put('done'))))
+job = child(lambda: (os.setsid(), os.setuid(7001), {by_job}, park()))
 os.close(fd); ending(job)"
         ));
-        rig.replace_node(Fault::Kill, || {});
-        agent.expect(&["job: EIO"]);
+        rig.lose_locks_of("file");
+        agent.expect_parked_killed(1);
+        agent.expect_killed(&[]);
         rig.finish();
     }
 }
@@ -139,53 +133,46 @@ fn so_does_a_daemon_that_has_the_file_only_as_one_of_many_mappings() {
         "from ctypes import *; libc = CDLL(None); libc.mmap.restype = c_void_p
 fd = os.open('file', os.O_RDWR); pages = libc.mmap(None, 3, 3, mmap.MAP_SHARED, fd, c_long(0)); os.close(fd)
 others = [mmap.mmap(-1, 1 << 20) for _ in range(200)]
-child(lambda: (os.setsid(), memmove(pages, b'BAD', 3), pause(), attempt('daemon', lambda: put('done'))))",
+child(lambda: (os.setsid(), memmove(pages, b'BAD', 3), park()))",
     );
     starter.wait();
     rig.replace_node(Fault::Kill, || {});
-    expect_of_daemon(&starter, "daemon: EIO");
+    starter.expect_parked_killed(1);
     rig.finish();
 }
 
 #[test]
-fn and_one_that_a_barred_job_leaves_behind() {
-    let rig = Rig::buffering();
-    let job = loser(
-        &rig,
-        "lose(); pause(); attempt('job', lambda: put('done'))
-def detach(): os.setsid(); child(lambda: (pause('orphan'), attempt('daemon', lambda: put('done'))))
-os.closerange(3, 99); ending(child(detach))",
-    );
-    rig.replace_node(Fault::Kill, || {});
-    job.expect(&["job: EIO"]);
-    job.go("orphan");
-    wait_until("the daemon", || job.log().contains("daemon: "));
-    job.expect(&["job: EIO", "daemon: EIO"]);
-    rig.finish();
-}
-
-#[test]
-fn a_script_fails_whose_step_has_ended_without_hearing_of_its_loss() {
-    let steps = [
-        ("None", "os.dup2(1, fd)", "next: EIO"),
-        ("os.setpgid(0, 0)", "None", "next: EIO"),
-        ("os.setsid()", "None", "next: EIO"),
-        ("None", "os.path.exists('cancel')", "next: EIO"),
-        ("os.setpgid(0, 0)", "os.access('cancel', os.F_OK)", "next: EIO"),
-    ];
-    for (beginning, end, outcome) in steps {
+fn a_starter_sees_the_kill_of_a_step_in_another_group_and_goes_on() {
+    for beginning in ["os.setpgid(0, 0)", "os.setsid()"] {
         let rig = Rig::buffering();
-        let script = loser(
+        let starter = loser(
             &rig,
             &format!(
-                "ending(child(lambda: ({beginning}, fd := lose(), pause(), {end})))
+                "say(ending(child(lambda: ({beginning}, lose(), pause()))))
 ending(child(lambda: attempt('next', lambda: put('done'))))"
             ),
         );
         rig.replace_node(Fault::Kill, || {});
-        script.expect(&[outcome]);
+        starter.expect(&["-9", "next: done"]);
         rig.finish();
     }
+}
+
+#[test]
+fn a_script_is_killed_whose_step_had_begun_to_exit_with_lost_stores() {
+    let rig = Rig::with_writable_mappings(&[]);
+    rig.put("frame", "old");
+    let script = rig.job(
+        "step = child(lambda: (pages := mmap.mmap(os.open('frame', os.O_RDWR), 0), pages.write(b'new'), pause(), os._exit(0)))
+while 'VmSize' in get(f'/proc/{step}/status'): time.sleep(0.005)
+say('at exit'); say(ending(step))",
+    );
+    rig.replace_node(Fault::Kill, || {
+        script.go("half");
+        script.wait_for_log("at exit");
+    });
+    script.expect_killed(&[]);
+    rig.finish();
 }
 
 #[test]
@@ -203,13 +190,13 @@ job(lambda: attempt('later', lambda: (os.write(fd, b'new'), os.close(fd))))",
     agent.wait_for_log("at written");
     rig.replace_node(Fault::Kill, || {});
     agent.go("written");
-    agent.expect(&["loser: EIO", "later: (3, None)"]);
+    agent.expect(&["later: (3, None)"]);
     assert_eq!(rig.get("log"), "oldnew");
     rig.finish();
 }
 
 #[test]
-fn a_lost_lock_bars_neither_an_agent_that_has_closed_the_file_nor_a_job_that_only_reads_it() {
+fn a_lost_lock_ends_neither_an_agent_that_has_closed_the_file_nor_a_job_that_only_reads_it() {
     let rig = Rig::new(&[]);
     rig.put("file", "old");
     let reader =
@@ -217,11 +204,11 @@ fn a_lost_lock_bars_neither_an_agent_that_has_closed_the_file_nor_a_job_that_onl
     let agent = rig.job(
         "fd = os.open('file', os.O_RDONLY)
 job = child(lambda: (os.setsid(), fcntl.flock(fd, fcntl.LOCK_EX), pause(), attempt('job', lambda: put('job'))))
-os.close(fd); say('at closed'); ending(job); attempt('agent', lambda: put('agent'))",
+os.close(fd); say('at closed'); say(ending(job)); attempt('agent', lambda: put('agent'))",
     );
     agent.wait_for_log("at closed");
-    rig.replace_node(Fault::Kill, || {});
-    agent.expect(&["job: EIO", "agent: done"]);
+    rig.lose_locks_of("file");
+    agent.expect(&["-9", "agent: done"]);
     reader.expect(&["reader: done"]);
     rig.finish();
 }
@@ -264,8 +251,8 @@ fn a_script_that_has_lost_its_lock_runs_no_step_as_another_user() {
 job = subprocess.Popen(['sh', '-c', script], stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True)
 job.stdout.readline(); pause(); job.communicate(b'\\n'); say(f'{{job.returncode}} {{os.listdir()}}')"
         ));
-        rig.replace_node(Fault::Kill, || {});
-        starter.expect(&["1 ['lock']"]);
+        rig.lose_locks_of("lock");
+        starter.expect(&["-9 ['lock']"]);
         rig.finish();
     }
 }
@@ -280,7 +267,8 @@ fn a_lock_that_was_let_go_through_another_descriptor_bars_nobody() {
 fcntl.lockf(first, fcntl.LOCK_EX); {end}; pause(); attempt('job', lambda: put('{name}'))"
         ))
     });
-    rig.replace_node(Fault::Kill, || {});
+    let rival = "for name in 'ab': fcntl.lockf(os.open(name, os.O_WRONLY), fcntl.LOCK_EX)";
+    rig.replace_node(Fault::Kill, || rig.start_job(1, rival).expect(&[]));
     jobs.iter().for_each(|job| job.expect(&["job: done"]));
     rig.finish();
 }
@@ -298,15 +286,15 @@ fn an_upgrade_fails_no_close_for_a_loss_from_before_its_open() {
 
 #[test]
 fn a_script_fails_whose_step_has_stored_to_a_mapping_and_ended_while_no_node_was_there() {
-    store_and_end_while_away("os.setpgid(0, 0)", "later: EIO");
+    store_and_end_while_away("os.setpgid(0, 0)", Job::expect_killed, &[]);
 }
 
 #[test]
 fn but_an_agent_recovers_from_such_a_job() {
-    store_and_end_while_away("os.setsid()", "later: done");
+    store_and_end_while_away("os.setsid()", Job::expect, &["next: EIO", "later: done"]);
 }
 
-fn store_and_end_while_away(beginning: &str, outcome: &str) {
+fn store_and_end_while_away(beginning: &str, expect: fn(&Job, &[&str]), lines: &[&str]) {
     let rig = Rig::with_writable_mappings(&[]);
     rig.put("frame", "old");
     let syncer = File::open(rig.path(1, "frame")).unwrap();
@@ -318,28 +306,14 @@ def step():
 ending(child(step)); pause('ended')
 for name in 'next', 'later': ending(child(lambda: ({beginning}, attempt(name, lambda: put(name)))))"
     ));
-    rig.set_failpoints("fuse.write_mapped.before_write hold");
+    rig.node(0).hold_write_backs();
     script.go("half");
     script.wait_for_log("at stored");
     rig.replace_node(Fault::Kill, || script.go("stored"));
     script.go("ended");
-    script.expect(&["next: EIO", outcome]);
+    expect(&script, lines);
     assert!(syncer.sync_all().is_err());
     drop(syncer);
-    rig.finish();
-}
-
-#[test]
-fn an_agent_that_runs_one_job_at_a_time_loses_only_the_job_after_one_that_ended_unheard() {
-    let rig = Rig::buffering();
-    let agent = loser(
-        &rig,
-        "def job(work): ending(child(lambda: (os.setsid(), work())))
-job(lambda: (lose(), pause()))
-for name in 'next', 'later': job(lambda: attempt(name, lambda: put(name)))",
-    );
-    rig.replace_node(Fault::Kill, || {});
-    agent.expect(&["next: EIO", "later: done"]);
     rig.finish();
 }
 
@@ -371,7 +345,7 @@ fn an_fsync_on_another_node_covers_the_stores_of_one_that_has_died() {
     let rig = Rig(Farm::with_writable_mappings(3));
     rig.put("table", "old");
     let syncer = File::open(rig.path(1, "table")).unwrap();
-    rig.set_failpoints("fuse.write_mapped.before_write hold");
+    rig.node(0).hold_write_backs();
     let _job = rig.job("pages = mmap.mmap(os.open('table', os.O_RDWR), 0); pages.write(b'new'); pause()");
     rig.node(0).kill();
     rig.shell("sync 2/table");
@@ -420,12 +394,6 @@ def add(key):
     return stat[4]
 call('env_create', byref(env)); call('env_open', env, b'.', 0, 0o644); pause()";
 
-/// A write-back that had begun and was held would stop a job at its next store to that page.
-fn hold_background_saves(rig: &Rig) {
-    rig.set_failpoints("fuse.stores.before_round hold");
-    rig.node(0).wait_for_failpoint("fuse.stores.before_round");
-}
-
 /// Kills node 0 right after the `last_act` of a user of LMDB there. Returns one on node 1, which then adds a key.
 fn survivor_of_lmdb(rig: &Rig, last_act: &str) -> Job {
     let script = "try: keys = add(b'second')
@@ -434,7 +402,7 @@ say(f'keys: {keys}')";
     let survivor = rig.start_job(1, &format!("{LMDB}\n{script}"));
     survivor.wait_for_log("at half");
     let victim = rig.job(&format!("{LMDB}; {last_act}; pause('done')"));
-    hold_background_saves(rig);
+    rig.node(0).hold_background_saves("");
     victim.go("half");
     victim.wait_for_log("at done");
     rig.node(0).kill();
@@ -486,7 +454,7 @@ fn a_sync_saves_its_callers_stores_to_memory_that_it_shares_with_another_node() 
     let rig = Rig(Farm::with_writable_mappings(3));
     rig.put("memory", "old");
     let sharer = File::open(rig.path(1, "memory")).unwrap();
-    hold_background_saves(&rig);
+    rig.node(0).hold_background_saves("");
     let _job = rig.job(&format!("{SHARER}; os.fsync(os.open('data', os.O_CREAT)); pause()"));
     rig.node(0).kill();
     assert_eq!(rig.get("memory"), "new");
@@ -502,7 +470,7 @@ fn but_waits_for_no_other_jobs_memory() {
     let rig = Rig(Farm::with_writable_mappings(3));
     rig.put("memory", "old");
     let sharer = File::open(rig.path(1, "memory")).unwrap();
-    rig.set_failpoints("fuse.write_mapped.before_write hold");
+    rig.node(0).hold_write_backs();
     let job = rig.job(&format!("{SHARER}; pause()"));
     let stranger = rig.job("os.fsync(os.open('data', os.O_CREAT)); pause()");
     rig.set_failpoints("");
@@ -514,17 +482,17 @@ fn but_waits_for_no_other_jobs_memory() {
 #[test]
 fn a_script_fails_whose_step_has_ignored_a_gap_in_its_output() {
     let rig = Rig::new(&[]);
-    rig.put("frame", "old");
+    rig.shell("seq 2000 > 1/frame");
     let script = rig.job(
         "frame = os.open('frame', os.O_WRONLY); pause()
 subprocess.run(['sh', '-c', 'echo 1; echo 2; true'], stdout=frame, stderr=subprocess.DEVNULL, check=True)
 ending(child(lambda: attempt('next', lambda: put('done'))))",
     );
-    rig.set_failpoints("fuse.write.before_reply hold");
+    rig.set_failpoints("fs.write_back.before_map hold");
     script.go("half");
-    rig.node(0).wait_for_log("failpoint fuse.write.before_reply");
-    rig.replace_node(Fault::Kill, || _ = rig.shell("touch 1/frame"));
-    script.expect(&["next: EIO"]);
+    rig.node(0).wait_for_failpoint("fs.write_back.before_map");
+    rig.replace_node(Fault::Kill, || rig.put("frame", "new"));
+    script.expect_killed(&[]);
     rig.finish();
 }
 
@@ -545,20 +513,32 @@ fn a_takeover_fails_no_close_for_a_loss_on_another_machine() {
 
 #[test]
 fn a_job_does_not_append_again_what_a_short_count_has_hidden() {
-    let rig = Rig::new(&[]);
-    rig.put("log", "old");
-    let follower = File::open(rig.path(1, "log")).unwrap();
-    let job = rig.job(
-        "fd = os.open('log', os.O_WRONLY | os.O_APPEND); data = bytes(30 << 20); pause()
+    for has_receipt in [true, false] {
+        let rig = Rig::new(&[]);
+        rig.put("log", "old");
+        let follower = File::open(rig.path(1, "log")).unwrap();
+        let job = rig.job(
+            "fd = os.open('log', os.O_WRONLY | os.O_APPEND); data = bytes(30 << 20); pause()
 count = os.write(fd, data); attempt('rest', lambda: os.write(fd, data[count:]))",
-    );
-    rig.set_failpoints("fuse.write.before_reply hold 1");
-    job.go("half");
-    rig.node(0).wait_for_log("failpoint fuse.write.before_reply");
-    rig.replace_node(Fault::Kill, || _ = rig.shell("touch 1/log"));
-    job.expect(&["rest: EIO"]);
-    drop(follower);
-    rig.finish();
+        );
+        if !has_receipt {
+            [1, 2]
+                .into_iter()
+                .for_each(|node| rig.node(node).set_failpoints("journal.replay.leave_end skip"));
+        }
+        rig.set_failpoints("fuse.write.before_reply hold 1");
+        job.go("half");
+        rig.node(0).wait_for_log("failpoint fuse.write.before_reply");
+        rig.replace_node(Fault::Kill, || _ = rig.shell("touch 1/log"));
+        if has_receipt {
+            job.expect(&["rest: 0"]);
+            assert_eq!(rig.path(1, "log").metadata().unwrap().len(), 3 + (30 << 20));
+        } else {
+            job.expect_killed(&[]);
+        }
+        drop(follower);
+        rig.finish();
+    }
 }
 
 #[test]
@@ -594,8 +574,33 @@ fn a_last_step_that_leaves_the_close_to_its_exit_loses_nothing() {
     rig.finish();
 }
 
+/// A commit takes so long here that the kill comes first, unless the call has waited for it.
 #[test]
-fn an_fsync_of_a_directory_covers_the_names_of_a_node_that_has_died() {
+fn an_fsync_through_a_later_descriptor_covers_the_changes_of_a_node_that_has_died() {
+    let changes = [
+        ("os.mkdir('shot/new')", "shot"),
+        ("os.open('shot/new', os.O_WRONLY | os.O_CREAT)", "shot"),
+        ("os.rename('shot/frame', 'shot/new')", "shot"),
+        ("os.unlink('shot/frame')", "shot"),
+        ("os.write(os.open('shot/frame', os.O_WRONLY), b'longer')", "shot/frame"),
+        ("os.chmod('shot/frame', 0o600)", "shot/frame"),
+    ];
+    for (change, synced) in changes {
+        let rig = Rig(Farm::with(3, Setup { buffered: false, ..Setup::default() }));
+        let look = || rig.shell("find 1/shot -mindepth 1 -printf '%f %s %m '");
+        rig.shell("mkdir 1/shot; printf old > 1/shot/frame");
+        let before = look();
+        rig.set_failpoints("journal.commit.before_write sleep:200");
+        let _job = rig.job(&format!("{change}; pause()"));
+        rig.node(0).kill();
+        File::open(rig.path(1, synced)).unwrap().sync_all().unwrap();
+        assert_ne!(look(), before, "{change} is lost, and confirmed");
+        rig.finish();
+    }
+}
+
+#[test]
+fn an_fsync_of_a_directory_covers_the_buffered_names_of_a_node_that_has_died() {
     known_bug("fsync-confirmed-a-write-that-died-with-its-node", "a lost name is confirmed", || {
         let rig = Rig(Farm::new(3));
         rig.shell("mkdir 0/shots 0/shots/first; sync 0/shots");
@@ -605,43 +610,5 @@ fn an_fsync_of_a_directory_covers_the_names_of_a_node_that_has_died() {
         let synced = File::open(rig.path(1, "shots")).unwrap().sync_all();
         assert!(synced.is_err() || rig.path(1, "shots/second").exists(), "a lost name is confirmed");
         rig.finish();
-    });
-}
-
-/// A launcher maps `frame` in an overlay, and leaves it to a worker in another session. That loses its stores.
-fn lose_stores_in_an_overlay(lower_file: &str) {
-    let rig = Rig::with_writable_mappings(&[]);
-    rig.shell(&format!(
-        "mkdir 0/lower 0/upper 0/work ../merged; touch 0/lower/{lower_file}
-        mount -t overlay none ../merged -o lowerdir=0/lower,upperdir=0/upper,workdir=0/work,index=off"
-    ));
-    let job = rig.job(&format!(
-        "ended, running = os.pipe()
-if os.fork(): os.close(running); os.read(ended, 1); os._exit(0)  # The agent.
-os.setsid(); launcher = os.getpid()
-fd = os.open({:?}, os.O_RDWR | os.O_CREAT); os.write(fd, b'old'); pages = mmap.mmap(fd, 0)
-if os.fork(): os._exit(0)
-while os.getppid() == launcher: time.sleep(0.005)
-os.setsid(); pages.write(b'new'); pause(); attempt('daemon', lambda: put('done'))",
-        rig.dir().join("merged/frame"),
-    ));
-    rig.replace_node(Fault::Kill, || {});
-    job.go("half");
-    wait_until("the worker to end", || {
-        rig.shell("if umount ../merged 2> /dev/null; then printf gone; fi") == "gone"
-    });
-    job.expect(&["daemon: EIO"]);
-    rig.finish();
-}
-
-#[test]
-fn a_worker_is_barred_that_has_inherited_a_mapping_through_an_overlay() {
-    lose_stores_in_an_overlay("scene");
-}
-
-#[test]
-fn so_it_is_if_the_overlay_has_copied_that_file_up() {
-    allmend_env::known_race("an-overlays-worker-was-not-barred", "daemon: done", || {
-        lose_stores_in_an_overlay("frame")
     });
 }

@@ -101,3 +101,19 @@ fn nor_does_one_whose_mover_is_killed_while_there_is_no_node() {
     job.expect(&["y"]);
     rig.finish();
 }
+
+#[test]
+fn an_open_directory_has_its_new_path_when_the_successor_serves() {
+    let rig = Rig::new(&[]);
+    rig.shell("mkdir -p 1/old/shot/frames/left 1/new");
+    let job = rig.job(
+        "fd = os.open('old/shot/frames/left', os.O_DIRECTORY); pause(); say('at call')
+os.fstatvfs(fd); os.fchdir(fd); say(os.getcwd().removeprefix(ROOT))",
+    );
+    rig.replace_node(Fault::Kill, || {
+        rig.shell("mv 1/old/shot 1/new");
+        job.go_until_asleep_in(&["request_wait_answer", "fuse_"]);
+    });
+    job.expect(&["new/shot/frames/left"]);
+    rig.finish();
+}

@@ -55,7 +55,7 @@ fn a_descriptor_works_again_once_its_inode_can_be_read() {
         "fd = os.open('file', os.O_RDONLY); pause()
 while True:
     try: say(os.read(fd, 9)); break
-    except OSError as error: assert error.errno == errno.EIO, error",
+    except OSError as error: assert error.errno in (errno.EIO, errno.EPERM), error",
     );
     let offset = fs::metadata(rig.path(0, "file")).unwrap().ino() * 4096;
     let set_bad = |ranges: &str| crate::formats::set_fault(&rig, &format!("bad_ranges=[{ranges}]"));
@@ -109,6 +109,19 @@ fn a_watchdog_that_is_killed_is_replaced() {
     rig.node(0).wait_for_log("another has been started");
     rig.upgrade();
     job.expect(&["done"]);
+    rig.finish();
+}
+
+#[test]
+fn a_node_that_is_stopped_and_fenced_gets_a_successor_without_being_continued() {
+    let rig = Rig::new(&[]);
+    rig.put("scene", "old");
+    let (job, mount) =
+        (rig.job("fd = os.open('scene', os.O_RDONLY); pause(); say(os.read(fd, 9))"), rig.node(0));
+    kill_process(node_of(&mount), Signal::STOP).unwrap();
+    rig.put("scene", "new");
+    wait_until("the successor", || mounts(&mount) == 2);
+    job.expect(&["b'new'"]);
     rig.finish();
 }
 

@@ -52,3 +52,20 @@ fn no_job_goes_on_that_was_refused_for_a_lost_name() {
     assert!(!(is_lost && log.contains("ENOTEMPTY") && log.contains("job: done")), "{log}");
     rig.finish();
 }
+
+#[test]
+fn a_job_goes_on_that_has_walked_past_a_strangers_lost_name() {
+    let rig = Rig::new(&[]);
+    rig.shell("mkdir 0/shot; printf old > 0/shot/scene");
+    let stranger = rig.job("pause(); os.mkdir('shot/frames')");
+    let job = rig.job(
+        "get('shot/scene'); pause(); say('at call'); os.stat('shot'); say(get('shot/scene')); pause('end')",
+    );
+    rig.set_failpoints(NO_COMMITS);
+    stranger.go("half");
+    rig.node(0).wait_for_failpoint("journal.commit.before_write");
+    kill_after_call(&rig, &job);
+    job.expect(&["old"]);
+    assert!(job.wait().success() && stranger.wait().success());
+    rig.finish();
+}

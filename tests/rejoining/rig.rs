@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::ops::Deref;
+use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -20,6 +21,7 @@ def say(text): os.write(1, f"{text}\n".encode())
 def pause(name="half"):
     say(f"at {name}")
     while not os.path.exists(f"{GO}.{name}"): time.sleep(0.005)
+def park(name="half"): say(f"at park {os.getpid()}\nat {name}"); time.sleep(9999)
 def attempt(name, call):
     try: say(f"{name}: {call()}")
     except OSError as error: say(f"{name}: {errno.errorcode[error.errno]}")
@@ -43,7 +45,7 @@ pub const NO_COMMITS: &str = "fs.write_back.before_data hold\njournal.commit.bef
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
     Kill,
-    /// It is paused until it has been fenced.
+    /// It is paused until it has been fenced. So is its supervisor, which would start the successor.
     Pause,
     /// It loses every packet until then.
     Cut,
@@ -124,6 +126,14 @@ impl Rig {
         });
     }
 
+    /// Kills node 0, and has node 1 take every lock of the file with this `name` meanwhile.
+    pub fn lose_locks_of(&self, name: &str) {
+        let script = format!(
+            "fd = os.open('{name}', os.O_WRONLY); fcntl.flock(fd, fcntl.LOCK_EX); fcntl.lockf(fd, fcntl.LOCK_EX)"
+        );
+        self.replace_node(Fault::Kill, || self.start_job(1, &script).expect(&[]));
+    }
+
     pub fn end_node(&self, fault: Fault, meanwhile: impl FnOnce()) {
         let (mount, own) = (self.node(0), [address(0), disk_path(0)]);
         let node = node_of(&mount);
@@ -136,9 +146,11 @@ impl Rig {
                 mount.resume();
             }
             Fault::Pause => {
+                mount.pause();
                 kill_process(node, Signal::STOP).unwrap();
                 meanwhile();
                 kill_process(node, Signal::CONT).unwrap();
+                mount.resume();
             }
             Fault::Cut => {
                 let all = ["127.0.0.0/8".to_owned()];
@@ -208,6 +220,25 @@ impl Job {
             let function = fs::read_to_string(format!("/proc/{}/wchan", self.pid())).unwrap();
             names.iter().any(|name| function.contains(name))
         });
+    }
+
+    /// Checks that a takeover has killed it, when it had said only these `lines`.
+    #[track_caller]
+    pub fn expect_killed(&self, lines: &[&str]) {
+        self.expect(lines);
+        assert_eq!(self.wait().signal(), Some(libc::SIGKILL));
+    }
+
+    /// Checks that its `count` processes have ended that were at a `park()`, which nothing else lets them leave.
+    #[track_caller]
+    pub fn expect_parked_killed(&self, count: usize) {
+        let log = self.log();
+        let ids = Vec::from_iter(log.lines().filter_map(|line| line.strip_prefix("at park ")));
+        assert_eq!(ids.len(), count, "{log}");
+        let runs = |id: &&str| {
+            fs::read_to_string(format!("/proc/{id}/status")).is_ok_and(|it| !it.contains("zombie"))
+        };
+        wait_until("the parked processes to end", || !ids.iter().any(runs));
     }
 
     /// Lets it run to its end, and checks what it has said besides its pauses.

@@ -1,7 +1,10 @@
 //! The ways in which a mount that would rejoin comes to its end.
 
 use std::fs;
+use std::io::Read;
+use std::os::unix::fs::FileExt;
 
+use allmend_format::{BLOCK_BYTES, SECTOR_BYTES, Superblock};
 use rustix::io::Errno;
 
 use super::rig::{Fault, Rig, mounts, node_of};
@@ -97,20 +100,54 @@ fn a_node_that_hangs_is_replaced_once_it_has_been_fenced() {
     rig.finish();
 }
 
+/// Stops the disk, and starts it again once the directory `to` is a copy of `from`.
+fn copy(rig: &Rig, from: &str, to: &str) {
+    rig.disk().terminate();
+    rig.shell(&format!("cd {}; rm -rf {to}; cp -r --sparse=always {from} {to}", rig.dir().display()));
+    rig.start_disk();
+}
+
 #[test]
 fn no_successor_serves_a_disk_that_has_been_put_back() {
     let rig = Rig::new(&[]);
     [1, 2].iter().for_each(|index| rig.node(*index).leave());
-    let copy = |from: &str, to: &str| {
-        rig.disk().terminate();
-        rig.shell(&format!("cd {}; rm -rf {to}; cp -r --sparse=always {from} {to}", rig.dir().display()));
-        rig.start_disk();
-    };
-    copy("disk", "snapshot");
-    // A lock waits for a heartbeat.
+    copy(&rig, "disk", "snapshot");
     rig.shell("flock 0/frame true");
-    rig.end_node(Fault::Kill, || copy("snapshot", "disk"));
+    // It is a heartbeat after the snapshot that tells the two apart.
+    let heartbeats = || rig.node(0).counter("/cluster/heartbeats");
+    let before = heartbeats();
+    wait_until("a heartbeat", || heartbeats() >= before + 3);
+    rig.end_node(Fault::Kill, || copy(&rig, "snapshot", "disk"));
     rig.node(0).wait_for_log("put back to a snapshot");
+    assert_eq!(rig.node(0).wait().code(), Some(1));
+    wait_until("a dead mount", || error_at(&rig) == Some(Errno::NOTCONN));
+}
+
+#[test]
+fn nor_one_that_has_the_last_heartbeat_and_lacks_the_last_commit() {
+    let rig = Rig::new(&[]);
+    [1, 2].iter().for_each(|index| rig.node(*index).leave());
+    copy(&rig, "disk", "snapshot");
+    rig.shell("echo pixels >0/frame; sync 0/frame");
+    let before = mounts(&rig.node(0));
+    rig.end_node(Fault::Kill, || {
+        // As if the snapshot had been taken just after the last heartbeat. The first stripe begins as the disk does.
+        let stripe = |dir: &str| rig.dir().join(dir).join("stripe-0000");
+        rig.disk().terminate();
+        let mut start = Vec::new();
+        fs::File::open(stripe("disk")).unwrap().take(1 << 20).read_to_end(&mut start).unwrap();
+        start.resize(1 << 20, 0);
+        let superblock = Superblock::decode(&start[..BLOCK_BYTES]).unwrap();
+        let snapshot = fs::File::options().write(true).open(stripe("snapshot")).unwrap();
+        for offset in superblock.all_slots().map(|slot| superblock.heartbeat_offset(slot)) {
+            snapshot.write_all_at(&start[offset as usize..][..SECTOR_BYTES], offset).unwrap();
+        }
+        rig.shell("cd ..; rm -r disk; mv snapshot disk");
+        rig.start_disk();
+    });
+    let serves = || mounts(&rig.node(0)) > before;
+    wait_until("its verdict", || serves() || rig.node(0).log().contains("put back to a snapshot"));
+    assert!(!serves(), "a successor serves, and the frame is {:?}", fs::read(rig.path(0, "frame")));
     assert_eq!(rig.node(0).wait().code(), Some(1));
     wait_until("a dead mount", || error_at(&rig) == Some(Errno::NOTCONN));
 }

@@ -138,13 +138,18 @@ fn a_successor_that_dies_half_way_leaves_the_next_all_it_needs() {
     let rig = Rig::new(&[]);
     rig.put("asset", "old");
     let innocent = rig.job("fd = os.open('asset', os.O_RDONLY); pause(); say(os.pread(fd, 9, 0))");
+    let keeper = rig.job("fcntl.flock(os.open('own', os.O_CREAT), fcntl.LOCK_EX); pause(); say(put('y'))");
     let locker = rig.job("fcntl.flock(os.open('asset', os.O_RDONLY), fcntl.LOCK_EX); pause(); attempt('put', lambda: put('x'))");
     let mount = rig.node(0);
-    rig.end_node(Fault::Kill, || mount.set_later_failpoints("fuse.takeover.judged stop"));
+    rig.end_node(Fault::Kill, || {
+        rig.shell("flock 1/asset true");
+        mount.set_later_failpoints("fuse.takeover.judged hold");
+    });
     mount.wait_for_failpoint("fuse.takeover.judged");
     rig.replace_node(Fault::Kill, || rig.put("asset", "new"));
     innocent.expect(&["b'new'"]);
-    locker.expect(&["put: EIO"]);
+    locker.expect_killed(&[]);
+    keeper.expect(&["done"]);
     rig.finish();
 }
 
@@ -153,17 +158,19 @@ fn a_successor_that_dies_half_way_leaves_the_next_all_it_needs() {
 fn so_does_one_that_ends_in_a_call_on_its_own_mount() {
     let rig = Rig::new(&[]);
     let mount = rig.node(0);
-    for (round, ending) in [Signal::KILL, Signal::CONT].into_iter().enumerate() {
+    for (round, is_killed) in [true, false].into_iter().enumerate() {
         rig.put("asset", "longer");
         let job = rig.job("fd = os.open('asset', os.O_RDONLY); pause(); say(os.pread(fd, 9, 0))");
         rig.end_node(Fault::Kill, || {
             rig.shell("printf new > 1/asset");
-            mount.set_later_failpoints("fuse.own_stat.arrived stop\nfuse.own_stat.begin hold");
+            mount.set_later_failpoints("fuse.own_stat.arrived hold");
         });
         wait_until("its call", || mount.log().matches("failpoint fuse.own_stat.arrived").count() > round);
-        wait_until("its fence", || rig.fences() >= 2 * (round + 1));
         mount.set_later_failpoints("");
-        mount.signal_node(ending);
+        match is_killed {
+            true => mount.signal_node(Signal::KILL),
+            false => _ = rig.must(["fence", &rig.url(), "node0"]),
+        }
         job.expect(&["b'new'"]);
     }
     rig.finish();

@@ -146,10 +146,11 @@ def step():
     except OSError: pass
 ending(child(step)); ending(child(lambda: attempt('next', lambda: put('done'))))",
     );
+    // Its watchdog kills it once it has been fenced.
     rig.set_failpoints("mount.copies.long_request stop");
+    rig.node(0).set_later_failpoints("");
     script.go("half");
     rig.node(0).wait_for_failpoint("mount.copies.long_request");
-    rig.replace_node(Fault::Kill, || {});
-    script.expect(&["next: EIO"]);
+    script.expect_killed(&[]);
     rig.finish();
 }

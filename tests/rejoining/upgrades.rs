@@ -12,7 +12,7 @@ fn busy_jobs_lose_nothing(options: &[&'static str], maps_shared: bool) {
     });
 }
 
-fn busy_jobs_lose_nothing_in(rig: Rig, maps_shared: bool, upgrades: impl FnOnce(&Rig)) {
+pub fn busy_jobs_lose_nothing_in(rig: Rig, maps_shared: bool, upgrades: impl FnOnce(&Rig)) {
     rig.shell("cd 1; head -c 8192 /dev/zero > mapped; cp /bin/sleep .");
     let until = "say('at half'); n = 0\nwhile not os.path.exists(f'{GO}.half'):\n    n += 1;";
     let mut jobs = vec![
@@ -40,44 +40,8 @@ fn busy_jobs_lose_nothing_in_an_upgrade() {
 }
 
 #[test]
-fn nor_in_a_rolling_reload_from_the_previous_release() {
-    // `scripts/test` builds it from the history.
-    let previous = concat!(env!("CARGO_TARGET_TMPDIR"), "/../tools/bin/allmend-c7713e51");
-    if !fs::exists(previous).unwrap() {
-        return allmend_env::skipped("there is no build of the previous release");
-    }
-    let first_release = Some(previous.into());
-    let rig =
-        Rig(Farm::with(0, Setup { mount_options: vec!["--rejoin"], first_release, ..Setup::default() }));
-    let program = rig.dir().join("allmend");
-    let install = |rig: &Rig, from| rig.shell(&format!("install {from} {}", program.display()));
-    fs::create_dir_all(rig.dir().join("mnt")).unwrap();
-    install(&rig, previous);
-    (0..3).for_each(|node| rig.spawn(node, |command| use_release(command, &program)).wait_until_mounted());
-    busy_jobs_lose_nothing_in(rig, true, |rig| {
-        let append = |node| {
-            let job = rig.start_job(
-                node,
-                &format!(
-                    "fd = os.open('shared', os.O_WRONLY | os.O_CREAT | os.O_APPEND); say('at half'); n = 0
-while not os.path.exists(f'{{GO}}.half'): n += os.write(fd, b'{node}')
-os.close(fd); say(get('shared').count('{node}') == n)"
-                ),
-            );
-            job.wait_for_log("at half");
-            job
-        };
-        let appenders = [0, 1, 2].map(append);
-        install(rig, env!("CARGO_BIN_EXE_allmend"));
-        for mount in [1, 0, 2].map(|node| rig.node(node)) {
-            rig.must(["mount", &rig.url(), mount.root().to_str().unwrap(), "--rejoin", "--reload"]);
-            assert_eq!(
-                fs::read_link(format!("/proc/{}/exe", node_of(&mount).as_raw_pid())).unwrap(),
-                program
-            );
-        }
-        appenders.iter().for_each(|job| job.expect(&["True"]));
-    });
+fn nor_without_writable_mappings() {
+    busy_jobs_lose_nothing_in(Rig::new(&[]), false, |rig| (0..3).for_each(|_| rig.upgrade()));
 }
 
 #[test]
@@ -164,9 +128,47 @@ say('at call'); say(pages[:]); say(put('done'))"
     begin_reload(&rig, "fuse.handover.bequeathed hold");
     rig.node(0).wait_for_failpoint("fuse.handover.bequeathed");
     job.go_until_asleep_in(&["request_wait", "folio", "page"]);
-    rig.shell("cd 1; truncate -s 2 scene; printf cals >> scene");
+    let saver = rig.start_job(1, "os.truncate('scene', 2)");
+    wait_until("the cut", || fs::metadata(rig.node(2).path("scene")).unwrap().len() == 2);
+    rig.shell("cd 2; printf cals >> scene");
     rig.set_failpoints("");
     job.expect(&["b'locals'", "done"]);
+    saver.expect(&[]);
+    rig.finish();
+}
+
+/// The kernel answers `FIONREAD` without asking. The cut comes before the node leaves, between two nodes, and in the takeover.
+#[test]
+fn a_truncate_waits_until_a_node_that_is_being_upgraded_has_the_size() {
+    let rig = Rig::new(&[]);
+    for (round, (old, new)) in
+        [("fuse.handover.bequeathed", ""), ("", "mount.heir.before_join"), ("", "fuse.takeover.judged")]
+            .into_iter()
+            .enumerate()
+    {
+        rig.put("log", "longer");
+        let (reader, cutter) = (fs::File::open(rig.node(0).path("log")).unwrap(), rig.node(1).path("log"));
+        let hold = |name: &str| if name.is_empty() { String::new() } else { format!("{name} hold") };
+        rig.set_failpoints(&hold(old));
+        rig.node(0).set_later_failpoints(&hold(new));
+        rig.node(0).signal(Signal::HUP);
+        rig.node(0).wait_for_failpoint(&format!("{old}{new}"));
+        std::thread::scope(|scope| {
+            let cut = scope.spawn(|| {
+                fs::File::options().write(true).open(&cutter).unwrap().set_len(2).unwrap();
+                rustix::io::ioctl_fionread(&reader)
+            });
+            let has_waited = || rig.node(1).log().matches("failpoint fs.shrinking.slow").count();
+            let before = has_waited();
+            rig.node(1).set_failpoints("fs.shrinking.slow sleep:0");
+            wait_until("the truncate to wait", || cut.is_finished() || has_waited() >= before + 2);
+            rig.node(1).set_failpoints("");
+            rig.set_failpoints("");
+            rig.node(0).set_later_failpoints("");
+            assert_eq!(cut.join().unwrap(), Ok(2), "at {old}{new}");
+        });
+        wait_until("the upgrade", || mounts(&rig.node(0)) == round + 2);
+    }
     rig.finish();
 }
 
@@ -267,4 +269,23 @@ fn the_old_supervisor_goes_on_if_the_new_one_is_killed_half_way() {
     job.expect(&[]);
     assert_eq!(rig.get("log"), "onetwo");
     rig.finish();
+}
+
+#[test]
+fn a_mount_can_be_upgraded_as_soon_as_it_is_there_however_slow_its_supervisor_is() {
+    let rig = Rig::new(&[]);
+    rig.node(0).leave();
+    rig.spawn_as(0, "node0", "mount.supervisor.keep sleep:2000", |_| {}).wait_until_mounted();
+    rig.upgrade();
+    rig.finish();
+}
+
+#[test]
+fn busy_jobs_lose_nothing_while_a_lun_is_added_and_each_successor_finds_it() {
+    let further = Farm::unformatted(Setup::default());
+    let rig = Rig(Farm::with(3, Setup { mount_options: vec!["--rejoin"], ..Setup::default() }));
+    busy_jobs_lose_nothing_in(rig, false, |rig| {
+        rig.must(["lun", "add", &rig.url(), &further.url()]);
+        (0..2).for_each(|_| rig.upgrade());
+    });
 }

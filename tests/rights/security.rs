@@ -26,8 +26,10 @@ fn write_secret(path: &Path, mode: u32) -> &'static str {
 #[test]
 fn the_cluster_that_up_starts_is_closed_to_other_users() {
     let farm = Farm::empty(Setup::default());
-    let up =
-        farm.start(allmend(["up", "--nodes", "1", "--size", "1G", "--dir", farm.dir().to_str().unwrap()]));
+    let mut up = allmend(["up", "--nodes", "1", "--size", "1G", "--dir", farm.dir().to_str().unwrap()]);
+    // As a user runs it, without the trust that the other tests have.
+    up.env_remove(allmend_rig::TRUST_LOCAL_USERS);
+    let up = farm.start(up);
     up.wait_for_log("Ctrl-C");
     let url = fs::read_to_string(farm.dir().join("url")).unwrap();
     let url = url.trim_end();

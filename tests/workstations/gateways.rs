@@ -192,7 +192,7 @@ fn lose_an_smb_lock(rig: Rig, fault: impl FnOnce(&Rig, &mut Gateway)) {
 
 #[test]
 fn an_smb_client_that_has_lost_a_lock_changes_nothing_until_it_closes_that_file() {
-    lose_an_smb_lock(rig(), |rig, _| rig.renew(Fault::Kill));
+    lose_an_smb_lock(rig(), |rig, _| rig.lose_locks_of(&rig.shell("cd 1; printf %s */database")));
 }
 
 #[test]

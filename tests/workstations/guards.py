@@ -124,8 +124,9 @@ def links_beside():
 
 
 def links_own():
-    own = make("lock", 1000, 1000, 0o600).name
-    assert works(Nfs(server + AS_ARTIST).call, "link", own, "mine"), "its owner " + "was refused"
+    Nfs(server + AS_ARTIST).save("lock", b"text")
+    (node / "lock").chmod(0o600)
+    assert works(Nfs(server + AS_ARTIST).call, "link", "lock", "mine"), "its owner " + "was refused"
 
 
 def saves_each_write():

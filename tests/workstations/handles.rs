@@ -237,13 +237,20 @@ fn handles_outlive_a_takeover_even_of_a_file_whose_pages_were_lost() {
     }
     let job = rig.job("pages = mmap.mmap(os.open('cache', os.O_RDWR), 0); pages[0]; pause()");
     assert_eq!(Handle::of(rig.path(0, "cache")), cache);
+    let kept = rustix::fs::open(
+        rig.path(0, "cache"),
+        rustix::fs::OFlags::PATH | rustix::fs::OFlags::CLOEXEC,
+        rustix::fs::Mode::empty(),
+    )
+    .unwrap();
     // The second successor must still know that the kernel has the inode which the first has disowned.
     for fault in [Fault::Kill, Fault::Upgrade] {
         rig.renew(fault);
         drop_dentries(rig.node(0).root());
         assert_ne!(Handle::of(rig.path(0, "cache")), cache);
     }
-    job.kill();
+    job.expect_killed(&[]);
+    drop(kept);
     wait_until("the kernel to forget it", || cache.read(&rig, 0).as_deref() == Ok("saved"));
     rig.finish();
 }
@@ -279,7 +286,7 @@ fn a_node_that_is_leaving_calls_no_live_files_handle_stale() {
     let (handle, node) = (Handle::of(farm.path(1, "frame")), farm.node(0));
     let file = File::options().read(true).write(true).open(node.path("mapped")).unwrap();
     let mapping = crate::common::Mapping::new(&file, 4096, true);
-    node.set_failpoints("fuse.write_mapped.before_write hold");
+    node.hold_write_backs();
     mapping.set(0, 1);
     node.signal(crate::common::Signal::TERM);
     wait_until("calls to be refused", || rustix::fs::statfs(node.root()).is_err());

@@ -1,5 +1,5 @@
 /*
- * Keeping one exclusive lock across changes of view (crates/locks; the argument is in docs/locks.md).
+ * Keeping one exclusive lock across changes of view (crates/locks; the argument is in crates/locks/README.md).
  *
  * The last two nodes each want the lock once, and give it up at some later time. Up to FAILURES nodes are
  * suspected, rightly or wrongly; a live suspect may return, and a dead one is fenced and replayed.

@@ -1,6 +1,6 @@
 /*
  * Voiding a lease without a fence (crates/cluster/src/{liveness/heartbeat,detection/void}.rs and crates/locks/src/cache/void.rs;
- * the argument is in docs/recovery.md).
+ * the argument is in crates/cluster/README.md).
  *
  * A reader caches one lock and answers from it. It may be suspected, and may pause, between any two steps, and
  * so may each of two guardians and the lock's keeper. A writer takes the lock whenever the keeper lets it. The

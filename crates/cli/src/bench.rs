@@ -28,7 +28,7 @@ pub struct Args {
     /// One directory for each node, all showing the same files. With --merge, record files.
     #[arg(value_name = "DIR", required = true)]
     paths: Vec<PathBuf>,
-    /// farm, hotdir, private, stream, mixed, parents, mdtest, renames, cold, start, node, tiles, many or wide (see docs/bench.md).
+    /// farm, hotdir, private, stream, mixed, parents, mdtest, renames, cold, start, node, tiles, many or wide (see tools/bench/README.md).
     #[arg(long, short, default_value = "farm")]
     workload: Kind,
     /// Metadata operations a second, over all parts. Waits count from when work is due. [default: flat out]

@@ -1,23 +1,27 @@
 //! `allmend check-disk`: tries what fencing needs of a disk, and says what fails.
 
+use std::net::{IpAddr, Ipv4Addr};
 use std::process::ExitCode;
 
 use allmend_cluster::Room;
 use allmend_format::SLOTS_MAX;
 use allmend_iscsi::{Disk, Finding, Verdict};
-use anyhow::{Context, Result, bail};
+use allmend_luns::Luns;
+use anyhow::{Context, Result, bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::connect::DiskArgs;
+use crate::connect::{DiskArgs, reach_all};
 use crate::process::{QuitSignals, complain, say};
 
 const EXAMPLES: &str = "\
+If the disk is the first LUN of a volume, each LUN is tried.
+
 It changes no data. Its trials reset the LUN and fill its table of registrations for a moment, so they are not made
-while a volume is mounted. The exit status is 0 only if they were made, and nothing failed.
+while a volume is mounted. The exit status is 0 only if all were made, from two addresses, and nothing failed.
 
 Examples:
-  allmend check-disk iscsi://san1:3260,san2:3260
-  allmend check-disk iscsi://san1:3260 --nodes 200 --chap-file /etc/allmend/chap";
+  allmend check-disk iscsi://san1:3260,san2:3260 --also-from 10.0.0.18
+  allmend check-disk iscsi://san1:3260 --also-from 10.0.0.18 --nodes 200 --chap-file /etc/allmend/chap";
 
 /// Unless it is told a number, it looks for room for this many nodes, and is content with two.
 const NODES_TRIED: u16 = 128;
@@ -32,6 +36,10 @@ pub struct Args {
     /// Fail unless the disk has registrations for this many nodes. [default: count up to 128]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=i64::from(SLOTS_MAX)))]
     nodes: Option<u16>,
+    /// A second address of this machine that reaches the disk. An array that ties initiator names to addresses is not fit,
+    /// and only shows that to two. [default for a disk on this machine: another loopback address]
+    #[arg(long, value_name = "IP")]
+    also_from: Option<IpAddr>,
     /// Make the trials though the disk holds other software's data. Whatever is using that would get errors.
     // It lets a used LUN be tried before it is formatted; there is nothing to measure. Off, so that a wrong URL disturbs
     // nobody. Turn it on once nothing uses the LUN. See `journal/decisions/proving-a-fence.md`.
@@ -46,23 +54,62 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let is_fit = allmend_env::block_on(async {
-        let disk = args.disk.connect_and_warn().await?;
-        let claims_enough = show(&allmend_cluster::read_claims(&disk).await?);
+        let first = args.disk.connect_and_warn().await?;
+        // A LUN is tried by itself if its volume cannot be opened, or has no others.
+        let volume = args.disk.as_volume(first.clone()).await.ok().filter(|it| Luns::several(it).is_some());
+        let Some(volume) = volume else { return args.check(&first, &first).await };
+        let volume = reach_all(volume).await?;
+        let mut is_fit = true;
+        for (index, lun) in Luns::of(&volume).into_iter().flat_map(Luns::each).enumerate() {
+            say!("LUN {index}, {}:", lun.url());
+            is_fit &= args.check(&lun, &first).await?;
+        }
+        Ok(is_fit)
+    })?;
+    say!("{} is {}fit for a volume.", args.disk.url, if is_fit { "" } else { "not " });
+    Ok(if is_fit { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+impl Args {
+    /// Whether `disk` is fit. `first` is the first LUN of its volume.
+    async fn check(&self, disk: &Disk, first: &Disk) -> Result<bool> {
+        let second_address = second_address(disk.local_ip(), self.also_from)?;
+        let claims_enough = show(&allmend_cluster::read_claims(disk).await?);
         let trials = async {
-            if !args.assume_dead {
-                allmend_fs::refuse_silent_nodes(&disk).await?;
+            if !self.assume_dead {
+                allmend_fs::refuse_silent_nodes(first).await?;
             }
-            check_unused(&disk, args.force).await?;
-            let trials = allmend_cluster::run_trials(&disk, args.nodes.unwrap_or(NODES_TRIED).into());
+            check_unused(disk, first, self.force).await?;
+            let trials = allmend_cluster::run_trials(disk, self.nodes.unwrap_or(NODES_TRIED).into());
             anyhow::Ok(finish_despite_a_signal(trials).await??)
         };
         let (findings, room) = trials.await.context("cannot try a fence")?;
         let fences = show(&findings);
-        let has_room = !fences || show_room(room, args.nodes.unwrap_or(NODES_MIN).into());
-        anyhow::Ok(claims_enough && fences && has_room)
-    })?;
-    say!("{} is {}fit for a volume.", args.disk.url, if is_fit { "" } else { "not " });
-    Ok(if is_fit { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        let has_room = !fences || show_room(room, self.nodes.unwrap_or(NODES_MIN).into());
+        if !(claims_enough && fences && has_room) {
+            return Ok(false);
+        }
+        let source = second_address.context(
+            "the disk has passed all that one address can try, but may tie initiator names to addresses; give --also-from \
+             with a second address of this machine, or go on to mkfs, and the second machine's mount makes that trial",
+        )?;
+        Ok(show(&[disk.try_second_address(source).await?]))
+    }
+}
+
+/// The address to try the disk from, besides the `first`.
+fn second_address(first: IpAddr, given: Option<IpAddr>) -> Result<Option<IpAddr>> {
+    let Some(given) = given else {
+        let loopbacks = [1, 2].map(|last| IpAddr::from(Ipv4Addr::new(127, 0, 0, last)));
+        return Ok(loopbacks.into_iter().find(|it| first.is_ipv4() && first.is_loopback() && *it != first));
+    };
+    ensure!(
+        given != first && !given.is_unspecified(),
+        "the disk is reached from {first} anyway; give --also-from another address"
+    );
+    std::net::UdpSocket::bind((given, 0))
+        .with_context(|| format!("{given} is no address of this machine; check --also-from"))?;
+    Ok(Some(given))
 }
 
 /// The `trials` reserve the disk, and only their end undoes that. So they outlast a lost terminal and one request to quit.
@@ -84,13 +131,13 @@ async fn finish_despite_a_signal<T>(trials: impl Future<Output = T>) -> Result<T
 }
 
 /// Fails if the trials could disturb somebody.
-async fn check_unused(disk: &Disk, force: bool) -> Result<()> {
-    if let Ok(superblock) = allmend_fs::read_either_place(disk).await {
+async fn check_unused(disk: &Disk, first: &Disk, force: bool) -> Result<()> {
+    if let Ok(superblock) = allmend_fs::read_either_place(first).await {
         // A node that mounted during the trials would take their reservation for the volume's own.
         if !disk.is_reserved().await? {
             bail!(allmend_cluster::Error::NoReservation);
         }
-        return Ok(allmend_cluster::check_nobody_lives(disk, &superblock).await?);
+        return Ok(allmend_cluster::check_nobody_lives(first, &superblock).await?);
     }
     match allmend_fs::find_occupant(disk).await? {
         Some(occupant) if !force => {

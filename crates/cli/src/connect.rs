@@ -1,12 +1,14 @@
 //! The arguments that say which disk to use and how to log in to it.
 
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 use std::sync::Once;
 use std::time::Duration;
 
 use allmend_format::{Superblock, SuperblockError, VolumeId};
 use allmend_fs::VolumeError;
 use allmend_iscsi::{Chap, Disk, Options, PATHS_MAX, Url};
+use allmend_luns::{Connect, Luns};
 use anyhow::{Context, ensure};
 
 /// How long a command that may write waits for a silent portal to show its LUN, unless the volume is named.
@@ -19,7 +21,7 @@ const MOUNTS_LOGIN_PATIENCE: Duration = Duration::from_secs(60);
 const READ_SESSIONS_USUALLY: usize = 4;
 
 /// A disk, as the commands that use a volume are told of it.
-#[derive(clap::Args)]
+#[derive(clap::Args, Clone)]
 pub struct DiskArgs {
     /// The disk: iscsi://HOST:PORT[/TARGET/LUN]. Give several portals as HOST:PORT,HOST:PORT. Where the
     /// volume is mounted, its directory will do.
@@ -31,7 +33,7 @@ pub struct DiskArgs {
     #[arg(long, value_name = "ID", env = "ALLMEND_VOLUME", value_parser = parse_volume)]
     pub volume: Option<VolumeId>,
     /// A file with the CHAP secret, as USER:SECRET. If it has a second such line, the disk must prove itself
-    /// with that one (mutual CHAP).
+    /// with that one (mutual CHAP). If there is a FILE.N, that is for the volume's LUN N.
     // It keeps users who can reach the disk from reading it or fencing nodes; its cost was not measured. Off, since
     // the secret must be set on the array too. Turn it on for every SAN. See `journal/decisions/who-may-log-in.md`.
     #[arg(long, value_name = "FILE", env = "ALLMEND_CHAP_FILE")]
@@ -83,40 +85,112 @@ impl DiskArgs {
         })
     }
 
-    /// Opens a new session.
+    /// Opens a new session with each LUN of the volume.
     pub async fn connect(&self) -> anyhow::Result<Disk> {
-        self.connect_with(self.writers_options()?).await
+        reach_all(self.connect_to_first().await?).await
     }
 
-    /// Like [`Self::connect`], for a caller that can do without the first block, and so checks `--volume` itself.
+    /// The same, but the further LUNs are reached only when it registers.
+    pub async fn connect_to_first(&self) -> anyhow::Result<Disk> {
+        self.as_volume(self.connect_with(self.writers_options()?).await?).await
+    }
+
+    /// The same, for a caller that can do without the first block, and so checks `--volume` itself.
     pub async fn connect_to_any_volume(&self) -> anyhow::Result<Disk> {
-        self.log_in(self.writers_options()?).await
+        self.as_volume(self.log_in(self.writers_options()?).await?).await
     }
 
-    /// Like [`Self::connect`], but says so if the disk is open to every user who can reach it.
+    /// Checks `--volume`, unless the disk is a LUN that has been moved.
+    pub async fn check_unless_retired(&self) -> anyhow::Result<()> {
+        let disk = self.log_in(self.writers_options()?).await?;
+        match allmend_luns::read_label(&disk).await? {
+            Some(label) if self.volume.is_none_or(|expected| expected == label.volume) => Ok(()),
+            _ => self.expect_volume(disk).await.map(drop),
+        }
+    }
+
+    /// The volume whose first LUN is `first`.
+    pub async fn as_volume(&self, first: Disk) -> anyhow::Result<Disk> {
+        Ok(Luns::open(first, self.connector()?).await?.disk())
+    }
+
+    /// How a tool reaches any LUN of the volume.
+    pub fn connector(&self) -> anyhow::Result<Connect> {
+        self.connector_with(None)
+    }
+
+    /// The same, but with the secret in `chap_file` if there is one.
+    pub fn connector_with(&self, chap_file: Option<&Path>) -> anyhow::Result<Connect> {
+        read_chap(chap_file)?;
+        let chap_file = chap_file.map(Path::to_owned);
+        Ok(self.connecting_by(async move |mut lun: Self| {
+            lun.chap_file = chap_file.clone().or(lun.chap_file);
+            lun.log_in(lun.writers_options()?).await
+        }))
+    }
+
+    /// Has `log_in` reach each LUN, by these arguments with that LUN's URL and secret.
+    fn connecting_by(&self, log_in: impl AsyncFn(Self) -> anyhow::Result<Disk> + 'static) -> Connect {
+        let (args, log_in) = (self.clone(), Rc::new(log_in));
+        Rc::new(move |index, url| {
+            let (args, log_in) = (args.clone(), log_in.clone());
+            Box::pin(async move {
+                let own = args.chap_file.as_ref().map(|file| file.with_added_extension(index.to_string()));
+                let chap_file = own.filter(|own| index > 0 && own.exists()).or(args.chap_file);
+                let lun = Self { url: url.parse()?, chap_file, ..args };
+                log_in(lun).await.map_err(|error| allmend_iscsi::Error::Lun(format!("{error:#}")))
+            })
+        })
+    }
+
+    /// Opens a session with the one LUN at the URL, and says so if that is open to every user who can reach it.
     pub async fn connect_and_warn(&self) -> anyhow::Result<Disk> {
         self.connect_with(self.warners_options()?).await
     }
 
-    /// The same for a mount, which has threads for file data.
-    pub async fn connect_for_streams(&self, read_sessions: Option<u8>) -> anyhow::Result<Disk> {
+    /// Like [`Self::connect`] for a mount, which has threads for file data. If it `is_wary`, it refuses a LUN that another
+    /// user of this machine serves, or could log in to.
+    pub async fn connect_for_streams(
+        &self,
+        read_sessions: Option<u8>,
+        is_wary: bool,
+    ) -> anyhow::Result<Disk> {
+        let log_in = async move |lun: Self| lun.log_in_for_streams(read_sessions, is_wary).await;
+        let first = self.expect_volume(log_in(self.clone()).await?).await?;
+        reach_all(Luns::open(first, self.connecting_by(log_in)).await?.disk()).await
+    }
+
+    async fn log_in_for_streams(&self, read_sessions: Option<u8>, is_wary: bool) -> anyhow::Result<Disk> {
         let usual = allmend_env::threads::worth_having(READ_SESSIONS_USUALLY);
         let read_sessions = read_sessions.map_or(usual, usize::from);
         let login_patience = MOUNTS_LOGIN_PATIENCE;
         let options =
             Options { read_sessions, pumps_writes: true, login_patience, ..self.warners_options()? };
-        // A new mount looks for strangers itself, and a successor knows its disk.
-        self.expect_volume(allmend_iscsi::connect(&self.url, options).await?).await
+        if !is_wary {
+            return Ok(allmend_iscsi::connect(&self.url, options).await?);
+        }
+        self.expect_no_stranger()?;
+        let disk = allmend_iscsi::connect(&self.url, options).await?;
+        // He may have come while the login was being tried.
+        self.expect_no_stranger()?;
+        ensure!(
+            !self.admits_anyone().await?,
+            "{} asks for no secret, so any user of this machine could take over the volume; have the disk \
+             demand CHAP and give --chap-file, or give --trust-local-users",
+            self.url
+        );
+        Ok(disk)
     }
 
     /// Whether the disk, to which a mount has just connected, lets a user log in who has no secret.
-    pub async fn admits_anyone(&self) -> anyhow::Result<bool> {
+    async fn admits_anyone(&self) -> anyhow::Result<bool> {
         let options = self.warners_options()?;
-        // A login with two secrets asks for CHAP itself, and so does not show whether the disk insists on it.
-        if options.chap.as_ref().is_some_and(|chap| chap.target.is_some()) {
-            _ = allmend_iscsi::connect(&self.url, Options { chap: None, ..options }).await;
-        }
-        Ok(FOUND_OPEN.is_completed())
+        // A login with two secrets asks for CHAP itself, and so does not show whether the disk insists on it. And it may be
+        // another LUN that was found open. A disk that lets only its owner in without a secret does not count as open.
+        let is_mutual = options.chap.as_ref().is_some_and(|chap| chap.target.is_some());
+        Ok((is_mutual || FOUND_OPEN.is_completed())
+            && allmend_iscsi::connect(&self.url, Options { chap: None, ..options }).await.is_ok()
+            && FOUND_OPEN.is_completed())
     }
 
     /// Fails if another user of this machine answers for the disk, and need not prove that he is it.
@@ -138,7 +212,7 @@ impl DiskArgs {
 
     /// Opens a new session without waiting long for any portal, and reads the superblock of the volume on the disk.
     pub async fn open_volume(&self) -> anyhow::Result<(Disk, Superblock)> {
-        let disk = self.connect_with(self.options()?).await?;
+        let disk = self.as_volume(self.connect_with(self.options()?).await?).await?;
         let superblock = allmend_fs::read_either_place(&disk).await?;
         Ok((disk, superblock))
     }
@@ -184,8 +258,16 @@ impl DiskArgs {
     }
 }
 
+/// Has `disk` log in to each of its volume's LUNs.
+pub async fn reach_all(disk: Disk) -> anyhow::Result<Disk> {
+    if let Some(luns) = Luns::several(&disk) {
+        luns.reach_all().await?;
+    }
+    Ok(disk)
+}
+
 /// Reads a volume's ID, also with the hyphens of a UUID, or with the colon that `mkfs` and `status` print after it.
-fn parse_volume(text: &str) -> Result<VolumeId, &'static str> {
+pub fn parse_volume(text: &str) -> Result<VolumeId, &'static str> {
     let digits = text.trim().trim_end_matches(':').replace('-', "");
     let is_whole = digits.len() == 32 && digits.bytes().all(|digit| digit.is_ascii_hexdigit());
     match u128::from_str_radix(&digits, 16) {

@@ -51,9 +51,12 @@ type Choice = Vec<Feature>;
 fn parse(text: &str) -> Result<Choice, String> {
     let one = |name: &str| match name.trim().eq_ignore_ascii_case("all") {
         true => Ok(Feature::ALL.to_vec()),
-        false => {
-            name.parse().map(|feature: Feature| feature.prerequisite().into_iter().chain([feature]).collect())
-        }
+        false => match name.parse()? {
+            Feature::Snapshots if !allmend_env::HAS_FAULTS => {
+                Err("snapshots are unfinished, and only for tests".to_owned())
+            }
+            feature => Ok(feature.prerequisite().into_iter().chain([feature]).collect()),
+        },
     };
     // In `a, b` the shell leaves the comma at the end of a word.
     let choices: Result<Vec<Choice>, String> = text.trim_matches([',', ' ']).split(',').map(one).collect();
@@ -98,7 +101,7 @@ async fn enable(disk: &DiskArgs, chosen: &[Feature]) -> Result<()> {
     if !allmend_fs::order_features(&disk, chosen).await? {
         as_only_node(disk, async |fs| fs.enable_features(chosen).await).await?;
     }
-    for feature in Feature::ALL.iter().filter(|feature| chosen.contains(feature)) {
+    for feature in Feature::ALL.iter().chain(Feature::ON_REQUEST).filter(|feature| chosen.contains(feature)) {
         say!("{feature} {}.", if before.is_active(*feature) { "was on already" } else { "is now on" });
     }
     Ok(())

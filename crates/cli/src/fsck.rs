@@ -52,6 +52,12 @@ pub struct Args {
     // `journal/bugs/repair-discards-unreadable-files.md`.
     #[arg(long, value_name = "N,N-N", requires = "repair")]
     lost_sectors: Option<Sectors>,
+    /// Repair a volume whose LUNs are from different times, as when one has been put back to a snapshot.
+    // It makes such a volume usable; there is nothing to measure. Off, since what was written in between is lost, and files
+    // may have wrong bytes that only --data finds. Turn it on if no snapshot of all LUNs is left. See
+    // `journal/decisions/several-luns.md`.
+    #[arg(long, requires = "repair")]
+    mixed_luns: bool,
     /// Print the report as JSON.
     #[arg(long)]
     json: bool,
@@ -75,6 +81,7 @@ async fn check(args: &Args) -> anyhow::Result<u8> {
             data: args.data,
             volume: args.disk.volume,
             old_disk_bytes: args.old_size,
+            mixed_luns: args.mixed_luns,
             lost_sectors: args.lost_sectors.clone().unwrap_or_default(),
             announce: Some(announce_beside(bar.clone(), args.json)),
             progress: Some(show_on(bar.clone())),

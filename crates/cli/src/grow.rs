@@ -13,11 +13,11 @@ use crate::size;
 
 /// Give a volume the rest of a disk that has been enlarged, or more slots
 ///
-/// Enlarge the disk on the SAN first; new slots need that too, for their journals. The volume may be
+/// Enlarge the disk, or any of its LUNs, on the SAN first; new slots need that too, for their journals. The volume may be
 /// mounted and in use. A crash does no harm, and running this again finishes the work.
 ///
-/// A volume can grow to 16 times its first size, and to 4 times its first slots or 256 more, whichever is
-/// less. It cannot shrink.
+/// A volume can grow to 16 times its first size, and to the number of slots that `mkfs` has printed.
+/// It cannot shrink.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   allmend grow iscsi://127.0.0.1:3260
@@ -56,25 +56,31 @@ impl Args {
         if !allmend_fs::order_growth(&disk, self.slots).await? {
             as_only_node(disk, async |fs| fs.grow(self.slots).await).await?;
         }
-        let after = read_superblock(&self.disk.connect().await?).await?;
-        let describe = |volume: &Superblock| {
-            format!(
-                "{} for files and {} slots",
-                size::show(volume.space_blocks() * BLOCK_BYTES as u64),
-                volume.open_slots
-            )
-        };
-        if (before.open_groups, before.open_slots) == (after.open_groups, after.open_slots) {
-            say!("The volume still has {}.", describe(&after));
-        } else {
-            say!("The volume had {}, and now has {}.", describe(&before), describe(&after));
-        }
-        if after.groups == after.groups_max {
-            say!("That is all the space that it can have. For more, copy the files to a new volume.");
-        } else if before.open_groups == after.open_groups {
-            let step = size::show(u64::from(after.group_blocks) * BLOCK_BYTES as u64);
-            say!("Its space grows in steps of {step}. For more, enlarge the disk and run this again.");
-        }
+        report(&before, &read_superblock(&self.disk.connect().await?).await?);
         Ok(())
+    }
+}
+
+/// Says what a growth has brought.
+pub fn report(before: &Superblock, after: &Superblock) {
+    let describe = |volume: &Superblock| {
+        format!(
+            "{} for files and {} slots",
+            size::show(volume.space_blocks() * BLOCK_BYTES as u64),
+            volume.open_slots
+        )
+    };
+    if (before.open_groups, before.open_slots) == (after.open_groups, after.open_slots) {
+        say!("The volume still has {}.", describe(after));
+    } else {
+        say!("The volume had {}, and now has {}.", describe(before), describe(after));
+    }
+    if after.groups == after.groups_limit() {
+        say!("That is all the space that it can have. For more, copy the files to a new volume.");
+    } else if before.open_groups == after.open_groups {
+        let step = size::show(u64::from(after.group_blocks) * BLOCK_BYTES as u64);
+        say!(
+            "Its space grows in steps of {step}. For more, enlarge a LUN and run `allmend grow`, or run `allmend lun add`."
+        );
     }
 }

@@ -3,12 +3,24 @@
 use clap::Command;
 
 const GROUPS: [(&str, &[&str]); 4] = [
-    ("To try it", &["up"]),
+    ("To try it", &["up", "check-node"]),
     (
         "To run a volume",
-        &["check-disk", "mkfs", "mount", "status", "top", "quota", "trash", "scrub", "grow", "features"],
+        &[
+            "check-disk",
+            "mkfs",
+            "mount",
+            "status",
+            "top",
+            "quota",
+            "trash",
+            "scrub",
+            "grow",
+            "lun",
+            "features",
+        ],
     ),
-    ("When something is wrong", &["fence", "fsck", "inspect"]),
+    ("When something is wrong", &["check-config", "fence", "fsck", "inspect"]),
     ("To test and package it", &["disk", "bench", "measure", "torture", "manual"]),
 ];
 

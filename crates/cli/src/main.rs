@@ -1,17 +1,21 @@
 //! The `allmend` command. Each subcommand lives in a file of its name.
 
 mod bench;
+mod check_config;
 mod check_disk;
+mod check_node;
 mod connect;
 mod disk;
 mod features;
 mod fence;
 mod fsck;
 mod grow;
+mod heap;
 mod help;
 mod inspect;
 mod leaving;
 mod listeners;
+mod lun;
 mod manual;
 mod measure;
 mod memory;
@@ -24,6 +28,7 @@ mod quota;
 mod remount;
 mod scrub;
 mod size;
+mod snapshot;
 mod status;
 mod top;
 mod torture;
@@ -43,9 +48,22 @@ Examples:
   allmend mount iscsi://san1:3260 /mnt/farm     # on every node
   allmend top iscsi://san1:3260                 # from anywhere";
 
+fn version() -> &'static str {
+    match allmend_env::HAS_FAULTS {
+        true => concat!(env!("CARGO_PKG_VERSION"), " (a test build, with failpoints and planted bugs)"),
+        false => env!("CARGO_PKG_VERSION"),
+    }
+}
+
+// Only a build with debug assertions is meant for tests.
+const _: () = assert!(
+    !allmend_env::HAS_FAULTS || cfg!(any(debug_assertions, feature = "faults")),
+    "this release would contain the tests' planted bugs: build it without --workspace, or ask for them with --features allmend/faults"
+);
+
 /// A cluster file system for peers that share one disk.
 #[derive(Parser)]
-#[command(name = "allmend", version, after_help = EXAMPLES)]
+#[command(name = "allmend", version = version(), after_help = EXAMPLES)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -54,19 +72,25 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Bench(bench::Args),
+    CheckConfig(check_config::Args),
     CheckDisk(check_disk::Args),
+    CheckNode(check_node::Args),
     Disk(disk::Args),
     Features(features::Args),
     Fence(fence::Args),
     Fsck(fsck::Args),
     Grow(grow::Args),
     Inspect(inspect::Args),
+    Lun(lun::Args),
     Manual(manual::Args),
     Measure(Box<measure::Args>),
     Mkfs(mkfs::Args),
     Mount(mount::Args),
     Quota(quota::Args),
     Scrub(scrub::Args),
+    // Until users can turn the feature on.
+    #[command(hide = true)]
+    Snapshot(snapshot::Args),
     Status(status::Args),
     Top(top::Args),
     Torture(torture::Args),
@@ -78,19 +102,23 @@ impl Command {
     fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Command::Bench(args) => bench::run(args),
+            Command::CheckConfig(args) => check_config::run(args),
             Command::CheckDisk(args) => check_disk::run(args),
+            Command::CheckNode(args) => check_node::run(args),
             Command::Disk(args) => disk::run(args),
             Command::Features(args) => features::run(args),
             Command::Fence(args) => fence::run(args),
             Command::Fsck(args) => fsck::run(args),
             Command::Grow(args) => grow::run(args),
             Command::Inspect(args) => inspect::run(args),
+            Command::Lun(args) => lun::run(args),
             Command::Manual(args) => manual::run(args),
             Command::Measure(args) => measure::run(*args),
             Command::Mkfs(args) => mkfs::run(args),
             Command::Mount(args) => mount::run(args),
             Command::Quota(args) => quota::run(args),
             Command::Scrub(args) => scrub::run(args),
+            Command::Snapshot(args) => snapshot::run(args),
             Command::Status(args) => status::run(args),
             Command::Top(args) => top::run(args),
             Command::Torture(args) => torture::run(args),
@@ -101,7 +129,8 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    if let Some(code) = allmend_mount::main_of_waker() {
+    heap::keep_spares();
+    if let Some(code) = allmend_mount::main_of_helper() {
         return code;
     }
     let filter = EnvFilter::try_from_env(process::LOG_FILTER).unwrap_or_else(|_| EnvFilter::new("info"));

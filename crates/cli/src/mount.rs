@@ -1,5 +1,6 @@
 //! `allmend mount`: runs one node.
 
+mod fitness;
 mod rejoining;
 
 use std::io::ErrorKind;
@@ -14,11 +15,9 @@ use allmend_env::net::Listener;
 use allmend_format::Protocols;
 use allmend_fs::{Config, FileId, Fs};
 use allmend_monitor::Reporter;
-use allmend_mount::{Care, Ending, Link, Session};
+use allmend_mount::{Care, Ending, Link, Session, expect_privileges};
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags};
-use rustix::io::Errno;
-use rustix::process::geteuid;
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
 
 use crate::connect::DiskArgs;
 use crate::process::{QuitSignals, quit_signal, raise_file_limit, raise_priority, reserve_descriptors};
@@ -29,6 +28,7 @@ Examples:
   allmend mount iscsi://127.0.0.1:3260 /mnt/farm --trust-local-users
   allmend mount iscsi://san1:3260 /mnt/farm --chap-file /etc/allmend/chap --name render17 --cache-size 1G
 
+It must run as root. In a container it needs SYS_ADMIN, SYS_PTRACE and DAC_READ_SEARCH.
 It stays in the foreground. SIGTERM or umount leaves the cluster cleanly, with exit code 0, or 1 if
 stores to mapped files were lost. A node that has been fenced exits with 1, and its mount fails every
 call until it is mounted again. While the disk is away a node cannot leave; a second SIGTERM ends it.
@@ -60,6 +60,14 @@ pub struct Args {
     /// faster, but a fence then fails the job, which may miss that if it ignores its close. With --export it is always 0s.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "0s")]
     confirm_within: Duration,
+    /// Let a write or a change of a name return before it is durable, which it is within a second. If the node dies first,
+    /// the change is lost, and an fsync on another node may not say so. It does nothing with --rejoin.
+    // On a disk of 250 us, small writes are 45 times faster for it, removals 16 times and streams 2.6 times. Off, since
+    // an `fsync` can then succeed for what is lost. Turn it on if each program syncs or closes on the node on which it
+    // wrote. See `journal/bugs/fsync-confirmed-a-write-that-died-with-its-node.md`.
+    #[arg(long, env = "ALLMEND_BUFFERED", value_parser = clap::builder::BoolishValueParser::new())]
+    #[arg(overrides_with = "buffered")]
+    buffered: bool,
     /// It does nothing. A supervisor of 0.2.0 that was given it passes it to each node that it starts.
     #[arg(long = "lazy-names", hide = true)]
     _lazy_names: bool,
@@ -203,16 +211,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     args.config().cluster.timing.check().map_err(|rule| anyhow!("{rule}; see `allmend mount --help`"))?;
-    ensure!(geteuid().is_root() || !(args.suid || args.dev), "only root can give --suid or --dev; use sudo");
     raise_file_limit();
     reserve_descriptors(2 * u64::from(allmend_format::SLOTS_MAX));
     raise_priority();
     if args.rejoin && !Link::is_expected() {
-        if let Some(notice) = allmend_mount::single_user_notice().filter(|_| !args.reload) {
-            ensure!(
-                !crate::mounts::serves_everyone(&args.dir),
-                "cannot take over a mount for all users: {notice}"
-            );
+        if !args.reload && crate::mounts::serves_everyone(&args.dir) {
+            expect_privileges().context("cannot take over the running mount")?;
         }
         return args.supervise();
     }
@@ -250,16 +254,17 @@ fn seal(dir: &Path) {
 
 /// Finds what the mount would fail on later. That spares the cluster a node that joins only to leave.
 fn check(dir: &Path) -> Result<()> {
-    if !allmend_mount::is_dead(dir) {
-        check_vacant(dir)?;
-    }
-    match rustix::fs::access("/dev/fuse", Access::READ_OK | Access::WRITE_OK) {
-        Err(Errno::NOENT) => {
-            bail!("there is no /dev/fuse; run `modprobe fuse`, or give the container --device /dev/fuse")
-        }
-        Err(Errno::ACCESS) => bail!("you may not use /dev/fuse; use sudo, or give it mode 666 as is usual"),
-        _ => {}
-    }
+    check_machine()?;
+    if allmend_mount::is_dead(dir) { Ok(()) } else { check_vacant(dir) }
+}
+
+/// Fails unless this process can make a mount at all.
+pub fn check_machine() -> Result<()> {
+    expect_privileges()?;
+    ensure!(
+        Path::new("/dev/fuse").exists(),
+        "there is no /dev/fuse; run `modprobe fuse`, or give the container --device /dev/fuse"
+    );
     Ok(())
 }
 
@@ -274,10 +279,6 @@ fn check_vacant(dir: &Path) -> Result<()> {
     if attributes.contains(StatxAttributes::MOUNT_ROOT) && rustix::fs::statfs(dir)?.f_type == FUSE_MAGIC {
         bail!("a running mount is there already; unmount it, or choose another directory");
     }
-    ensure!(
-        geteuid().is_root() || rustix::fs::access(dir, Access::WRITE_OK) != Err(Errno::ACCESS),
-        "you may not write to it; choose a directory of your own, or use sudo"
-    );
     Ok(())
 }
 
@@ -335,20 +336,9 @@ impl Args {
             None => None,
         };
         let join = async {
-            let is_wary = !self.disk.trust_local_users && allmend_mount::single_user_notice().is_none();
-            if is_wary {
-                self.disk.expect_no_stranger()?;
-            }
-            let disk = self.disk.connect_for_streams(self.read_sessions).await?;
-            if is_wary {
-                // He may have come while the login was being tried.
-                self.disk.expect_no_stranger()?;
-                ensure!(
-                    !self.disk.admits_anyone().await?,
-                    "{url} asks for no secret, so any user of this machine could take over the volume; have the disk \
-                     demand CHAP and give --chap-file, or give --trust-local-users"
-                );
-            }
+            let disk =
+                self.disk.connect_for_streams(self.read_sessions, !self.disk.trust_local_users).await?;
+            self.check_claims(&disk).await.with_context(|| format!("cannot mount {url}"))?;
             Fs::mount(disk, self.config()).await.with_context(|| format!("cannot mount {url}"))
         };
         let fs = tokio::select! {
@@ -357,27 +347,31 @@ impl Args {
             // Stopping here is a crash like any other: the others recover whatever was claimed.
             () = &mut quit => bail!("interrupted before {url} was mounted"),
         };
-        let root = match find_directory(&fs, self.subdir.as_deref().unwrap_or("/".as_ref())).await {
+        let prepare = async {
+            self.try_disk(&fs).await?;
+            let root = find_directory(&fs, self.subdir.as_deref().unwrap_or("/".as_ref())).await;
+            root.context("cannot mount the directory that --subdir names")
+        };
+        let prepared = tokio::select! {
+            biased;
+            prepared = prepare => prepared,
+            () = &mut quit => Err(anyhow!("interrupted before {url} was mounted")),
+        };
+        let root = match prepared {
             Ok(root) => root,
             Err(error) => {
                 fs.unmount().await?;
-                return Err(error.context("cannot mount the directory that --subdir names"));
+                return Err(error);
             }
         };
-        let session = match Session::mount(fs.clone(), &self.dir, &self.options(Some(root)), link.clone())
-            .await
-        {
-            Ok(session) => session,
-            Err(error) => {
-                fs.unmount().await?;
-                ensure!(error.kind() != ErrorKind::Unsupported, "cannot mount on {dir}: {error}");
-                return Err(error)
-                    .with_context(|| format!("cannot mount on {dir}; that takes root (in a container, --cap-add SYS_ADMIN) or the package fuse3"));
-            }
-        };
-        if let Some(notice) = allmend_mount::single_user_notice() {
-            tracing::warn!("{notice}");
-        }
+        let session =
+            match Session::mount(fs.clone(), &self.dir, &self.options(Some(root)), link.clone()).await {
+                Ok(session) => session,
+                Err(error) => {
+                    fs.unmount().await?;
+                    return Err(error).with_context(|| format!("cannot mount on {dir}"));
+                }
+            };
         self.serve_session(&fs, session, metrics, (quit, signals), link).await
     }
 
@@ -390,7 +384,8 @@ impl Args {
         link: Option<Rc<Link>>,
     ) -> Result<()> {
         let dir = self.dir.display();
-        let reporter = Reporter::start(fs, session.stats_reader(), session.jobs_reader());
+        let reporter =
+            Reporter::start(fs, session.stats_reader(), session.jobs_reader(), session.calls_reader());
         if let Some(listener) = metrics {
             tracing::info!("serving metrics at http://{}/metrics", listener.local_addr());
             reporter.serve_metrics(listener, self.metrics_show_paths);
@@ -426,6 +421,7 @@ impl Args {
     fn options(&self, root: Option<FileId>) -> allmend_mount::Options {
         allmend_mount::Options {
             read_only: self.read_only,
+            refuses_changes: self.is_only_fit_to_read(),
             seals: self.seal,
             root,
             subdir: self.subdir.clone(),
@@ -436,6 +432,7 @@ impl Args {
             no_exec: self.noexec,
             oldest_kernel: self.oldest_kernel,
             writable_mappings: self.writable_mappings,
+            buffered: self.buffered,
         }
     }
 

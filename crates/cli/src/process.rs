@@ -11,11 +11,6 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 /// The variable that holds the log's filter.
 pub const LOG_FILTER: &str = "ALLMEND_LOG";
 
-/// A node is woken for a few microseconds at a time, and mostly waits for memory. This allocator keeps the heap in huge pages,
-/// and uses large buffers again. See `journal/decisions/cost-of-an-operation.md`.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// A large cluster takes more sockets than the usual 1,024 files.
 pub fn raise_file_limit() {
     let limit = getrlimit(Resource::Nofile);

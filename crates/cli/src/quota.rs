@@ -243,7 +243,6 @@ pub fn explain(errno: Errno) -> anyhow::Error {
         Errno::NOPKG => anyhow!(
             "the volume lacks the feature; upgrade every node, and run `allmend features enable URL quotas`"
         ),
-        Errno::OPNOTSUPP => anyhow!("this mount's node is of a release without quotas"),
         Errno::ROFS => anyhow!("this mount is read-only; use another"),
         Errno::AGAIN => anyhow!("not every node could be told, as their logs will say; run this again"),
         other => std::io::Error::from(other).into(),

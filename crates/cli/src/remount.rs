@@ -59,6 +59,9 @@ pub fn apply(option: &str, flags: &mut MountFlags) -> bool {
 /// Gives the mount at `dir` these flags.
 pub fn remount(dir: &Path, flags: MountFlags) -> Result<()> {
     let shown = dir.display();
+    if flags_at(dir)?.contains(MountFlags::RDONLY) && !flags.contains(MountFlags::RDONLY) {
+        refuse_if_unsafe(dir).with_context(|| format!("cannot make {shown} writable"))?;
+    }
     match rustix::mount::mount_remount(dir, flags, "") {
         Err(Errno::BUSY) => {
             bail!("files in {shown} are open for writing; `fuser -vm {shown}` shows who must close them")
@@ -73,4 +76,15 @@ pub fn remount(dir: &Path, flags: MountFlags) -> Result<()> {
             .with_context(|| format!("{shown} is read-only now, but its last changes may not be durable"))?;
     }
     Ok(())
+}
+
+/// A read-only mount takes disks and volumes that a writable one refuses.
+fn refuse_if_unsafe(dir: &Path) -> Result<()> {
+    const ATTRIBUTE_BYTES_MAX: usize = 1 << 16;
+    let mut stats = vec![0; ATTRIBUTE_BYTES_MAX];
+    let length = rustix::fs::getxattr(dir, "user.allmend.stats", &mut stats)?;
+    match serde_json::from_slice::<serde_json::Value>(&stats[..length])?["alerts"][0].as_str() {
+        Some(reason) => bail!("{reason}. Then unmount it, and mount it again"),
+        None => Ok(()),
+    }
 }

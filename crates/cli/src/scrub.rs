@@ -42,9 +42,9 @@ pub struct Args {
     /// Begin anew, though the last run did not get to the end.
     #[arg(long)]
     restart: bool,
-    /// Where to keep its place [default: /var/lib/allmend, or ~/.local/state/allmend for an ordinary user]
-    #[arg(long, value_name = "DIR", env = "ALLMEND_STATE_DIR")]
-    state_dir: Option<PathBuf>,
+    /// Where to keep its place.
+    #[arg(long, value_name = "DIR", env = "ALLMEND_STATE_DIR", default_value = "/var/lib/allmend")]
+    state_dir: PathBuf,
     /// Print the report as JSON.
     #[arg(long)]
     json: bool,
@@ -239,7 +239,7 @@ struct Place {
 
 impl Place {
     fn claim(args: &Args, subject: &str) -> Result<Self> {
-        let dir = args.state_dir.clone().map_or_else(default_state_dir, Ok)?;
+        let dir = args.state_dir.clone();
         let advice =
             || format!("cannot keep the scrub's place in {}; name another with --state-dir", dir.display());
         // It holds the names of files, which not everybody may see.
@@ -273,13 +273,4 @@ impl Place {
             _ => Ok(()),
         }
     }
-}
-
-fn default_state_dir() -> Result<PathBuf> {
-    if rustix::process::geteuid().is_root() {
-        return Ok("/var/lib/allmend".into());
-    }
-    let of_home = || Some(std::env::home_dir()?.join(".local/state"));
-    let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).or_else(of_home);
-    Ok(state.context("there is no home to keep the scrub's place in; give --state-dir")?.join("allmend"))
 }

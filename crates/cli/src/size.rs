@@ -18,7 +18,10 @@ pub fn parse(text: &str) -> Result<u64, String> {
 
 /// Writes a size with the largest unit that fits, to one decimal.
 pub fn show(bytes: u64) -> String {
-    let power = (bytes.max(1).ilog2() as usize / 10).clamp(1, 5);
+    if bytes < 1 << 10 {
+        return format!("{bytes} B");
+    }
+    let power = (bytes.ilog2() as usize / 10).min(5);
     let number = format!("{:.1}", bytes as f64 / (1u64 << (10 * power)) as f64);
     format!("{} {}iB", number.trim_end_matches(".0"), ["K", "M", "G", "T", "P"][power - 1])
 }

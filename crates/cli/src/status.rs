@@ -4,6 +4,7 @@ use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
 
 use allmend_cluster::{SlotState, SlotStatus, Status};
+use allmend_luns::LunStatus;
 use allmend_monitor::Capacity;
 use serde_json::json;
 
@@ -22,7 +23,7 @@ const RECOVERIES_SHOWN: usize = 10;
 ///
 /// PATHS counts the paths on which the node is registered with the disk.
 ///
-/// With --json the output is one object: volume, capacity, view, reserved, keys, registrations, paths, exclusive,
+/// With --json the output is one object: volume, capacity, view, reserved, keys, registrations, paths, luns, exclusive,
 /// exclusive_is_silent, and slots, a list with slot, state, generation, name, address, protocols, key, paths, recoverer, recoveries and
 /// last_recovery for every slot.
 #[derive(clap::Args)]
@@ -38,21 +39,23 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let (status, capacity) = allmend_env::block_on(async {
+    let (status, capacity, luns) = allmend_env::block_on(async {
         let (disk, superblock) = args.disk.open_volume().await?;
-        anyhow::Ok((allmend_cluster::status(&disk, &superblock).await?, Capacity::read(&disk).await))
+        let status = allmend_cluster::status(&disk, &superblock).await?;
+        anyhow::Ok((status, Capacity::read(&disk).await, crate::lun::survey(&disk, &superblock).await))
     })?;
     if args.json {
         let mut object = json!(status);
         object["capacity"] = json!(capacity);
+        object["luns"] = json!(luns);
         print(format_args!("{object:#}"))?;
     } else {
-        print(describe(&status, capacity).join("\n"))?;
+        print(describe(&status, capacity, &luns).join("\n"))?;
     }
     Ok(ExitCode::SUCCESS)
 }
 
-fn describe(status: &Status, capacity: Option<Capacity>) -> Vec<String> {
+fn describe(status: &Status, capacity: Option<Capacity>, luns: &[LunStatus]) -> Vec<String> {
     let Status { volume, view, keys, registrations, slots, .. } = status;
     let taken = slots.iter().filter(|slot| slot.state != SlotState::Free).count();
     let mut lines = vec![format!(
@@ -75,6 +78,9 @@ fn describe(status: &Status, capacity: Option<Capacity>) -> Vec<String> {
     let paths =
         status.paths.iter().map(|path| [path.portal.clone(), format!("{:?}", path.state).to_lowercase()]);
     lines.extend(table(["PORTAL", "FROM HERE"], paths));
+    if luns.len() > 1 {
+        lines.extend(crate::lun::describe(luns));
+    }
     lines.extend(recoveries_table(slots));
     lines
 }

@@ -21,6 +21,8 @@ const DISK_PATIENCE: Duration = Duration::from_secs(5);
 /// reaches both. It takes no slot and no lock. The arrow keys scroll, and q quits.
 ///
 /// CALLS counts what the kernel could not answer from its caches, and 99% of those took no longer than P99.
+/// The line `waiting` gives the mean number of calls in progress, and what they wait for: the disk, another node's answer
+/// (peer), a lock that another node must hand over, or their node's thread (processor).
 /// JRNL is how full the journal is. A node that has died is listed for an hour, or until it is back.
 ///
 /// A job is a process, with its node, its command and the files that it asks most of. Children that have ended count

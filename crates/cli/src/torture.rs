@@ -28,8 +28,12 @@ pub struct Args {
     /// are processes. It checks that no job goes on that has lost something
     // It checks the promises of `mount --rejoin`. Off, since it has a load and faults of its own. Turn it on after a change
     // of `crates/fuse` or `crates/mount`, and before a release. See `journal/decisions/rejoining.md`.
-    #[arg(long, conflicts_with_all = ["recheck", "faults", "rate", "top_up", "deep_paths", "fine_print", "corners", "races", "controllers"])]
+    #[arg(long, conflicts_with_all = ["recheck", "faults", "rate", "top_up", "deep_paths", "fine_print", "corners", "races", "controllers", "luns"])]
     rejoin: bool,
+    /// With --rejoin, inject this many kills, pauses of under 3 s and cuts of under 2 s, under jobs that all take a lock and
+    /// append to shared logs. It checks that no job fails
+    #[arg(long, value_name = "COUNT", requires = "rejoin", conflicts_with_all = ["duration", "writable_mappings"])]
+    short_faults: Option<std::num::NonZeroUsize>,
     /// Be one job of such a run
     #[arg(long, hide = true, value_parser = |text: &str| serde_json::from_str::<Job>(text))]
     job: Option<Job>,
@@ -42,7 +46,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if let Some(job) = &args.job {
         return Ok(job.run());
     } else if args.rejoin {
-        let (verdict, kept) = allmend_torture::run_rejoining(&args.options)?;
+        let (verdict, kept) =
+            allmend_torture::run_rejoining(&args.options, args.short_faults.map(Into::into))?;
         return args.conclude(&verdict, verdict.passed(), kept);
     }
     let (report, kept) = match &args.recheck {

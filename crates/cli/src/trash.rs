@@ -90,6 +90,11 @@ enum Action {
         /// Restore it under this path, which must not exist. With a slash at its end, into that directory.
         #[arg(long, value_name = "NEW")]
         to: Option<PathBuf>,
+        /// Where several nodes have removed versions of one name, go by their clocks. --before does so too.
+        // It restores such names in one go; there is nothing to measure. Off, since a wrong clock would bring back an older
+        // version unnoticed. Turn it on if `list` shows the right order. See `journal/bugs/a-wrong-clock-restores-an-older-version.md`.
+        #[arg(long, env = "ALLMEND_TRUST_CLOCKS", value_parser = clap::builder::BoolishValueParser::new())]
+        trust_clocks: bool,
         #[command(flatten)]
         period: Period,
     },
@@ -103,6 +108,8 @@ struct Period {
     /// Only what was removed before then, which reaches older versions.
     #[arg(long, value_name = "WHEN", value_parser = times::parse_moment)]
     before: Option<SystemTime>,
+    #[arg(skip)]
+    trusts_clocks: bool,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -118,7 +125,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
         Action::List { dir, period, json } => list::run(&dir, period, json)
             .with_context(|| format!("cannot list the trash of {}", dir.display()))?,
-        Action::Restore { paths, to, period } => return restore::run(&paths, to.as_deref(), period),
+        Action::Restore { paths, to, trust_clocks, period } => {
+            return restore::run(&paths, to.as_deref(), Period { trusts_clocks: trust_clocks, ..period });
+        }
     }
     Ok(ExitCode::SUCCESS)
 }

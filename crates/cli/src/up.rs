@@ -47,7 +47,7 @@ const WATCH_POLL: Duration = Duration::from_millis(250);
 const DYING_MAX: Duration = Duration::from_secs(5);
 const STOP_MAX: Duration = Duration::from_secs(30);
 
-/// Start a disk, a volume and several nodes on this machine.
+/// Start a disk, a volume and several nodes on this machine. It needs root.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
@@ -66,7 +66,7 @@ pub struct Args {
     /// The size of each journal of a new volume. [default: 256M, or less on a small disk]
     #[arg(long, value_name = "SIZE", value_parser = size::parse)]
     journal_size: Option<u64>,
-    /// Where the disk listens. On a loopback address it admits only you and root; on any other, anyone who
+    /// Where the disk listens. On a loopback address it admits only root; on any other, anyone who
     /// can reach it and knows the secret, if there is one. May be repeated: each address is a controller.
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0")]
     listen: Vec<SocketAddr>,
@@ -90,6 +90,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
+    allmend_mount::expect_privileges()?;
     for (name, mode) in [("mnt", 0o755), ("log", 0o755), ("pid", 0o755), ("disk", 0o700)] {
         let part = args.dir.join(name);
         (DirBuilder::new().recursive(true).mode(mode).create(&part))
@@ -268,10 +269,7 @@ impl Farm {
         let (first, last) = (self.mount(0), self.mount(nodes - 1));
         let (first, last) = (first.display(), last.display());
         println!("{nodes} nodes are up, in {took:.1?}: {first} to {last} share the disk at {url}.");
-        if let Some(notice) = allmend_mount::single_user_notice() {
-            println!("Note that {notice}.");
-        }
-        println!("Logs are in {dir}/log. In another terminal, try:\n");
+        println!("Logs are in {dir}/log. In another terminal, as root, try:\n");
         println!("  echo hello > {first}/greeting; cat {last}/greeting");
         if nodes > 1 {
             println!("  kill -9 $(cat {dir}/pid/node0); cat {last}/greeting");
@@ -282,7 +280,9 @@ impl Farm {
         let (demanded, known) = (option(self.args.chap_file.clone()), option(self.chap_file()));
         println!("  allmend status {url}{demanded}");
         println!("  allmend top {url}{demanded}");
-        println!("  allmend mount {url} {first} --name node0{known}");
+        if !self.args.rejoin {
+            println!("  allmend mount {url} {first} --name node0{known}");
+        }
         println!("  allmend bench {dir}/mnt/*");
         println!("\nCtrl-C stops everything and keeps the data.");
     }

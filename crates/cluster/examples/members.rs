@@ -22,7 +22,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use tokio::signal::unix::{SignalKind, signal};
 
 const DISK_BYTES: u64 = 200 << 40;
-const ECHO: Channel = Channel(16);
+const ECHO: Channel = Channel::Reclaim;
 const CALLS_IN_FLIGHT: usize = 4;
 
 /// What a member last printed: active members, all members, calls made, suspicions that it cleared.

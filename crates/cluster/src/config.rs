@@ -19,6 +19,8 @@ pub struct Config {
     pub protocols: Protocols,
     /// A successor will take this node's place if it is fenced. That makes a fence cheap, so the node asks for an early one.
     pub rejoins: bool,
+    /// It takes over a mount that a node of the same name has had.
+    pub is_successor: bool,
     /// The name that it shares with the nodes that may lose their power or their network together with it.
     pub rack: Option<String>,
     /// It will use its slot's ledger, and so takes a slot last in which that looks damaged.
@@ -29,7 +31,8 @@ impl Config {
     /// What the view is to say of this node, on a volume with these `features`.
     pub(crate) fn traits(&self, features: Features) -> Traits {
         if features.is_active(Feature::Racks) {
-            return Traits::new(self.rack.as_deref(), self.rejoins);
+            let retains = self.rejoins && features.is_active(Feature::RetainedLocks);
+            return Traits::new(self.rack.as_deref(), self.rejoins).retaining(retains);
         }
         if self.rack.is_some() {
             tracing::warn!(

@@ -11,7 +11,7 @@ use allmend_format::{NodeId, Protocols, Slot};
 pub enum Error {
     #[error(transparent)]
     Disk(#[from] allmend_device::Error),
-    #[error("this disk cannot fence a failed node, because it lacks {need}. {why}")]
+    #[error("this disk is not fit for a volume, because it lacks {need}. {why}")]
     CannotFence { need: &'static str, why: String },
     #[error("other software is registered with this disk; stop it there first")]
     RegisteredByOthers,

@@ -8,7 +8,7 @@
 //! `membership`, `admin`.
 //!
 //! Start with `recovery`, then `fence` and `lease`, which it rests on, and `watch` and `verdict`, which decide
-//! when it runs. `docs/recovery.md` argues why it is right.
+//! when it runs. `crates/cluster/README.md` argues why it is right.
 
 mod admin;
 mod cluster;
@@ -33,15 +33,17 @@ pub use admin::mounted::{check_all_have_ended, check_nobody_lives};
 pub use admin::status::{SlotState, SlotStatus, Status, status};
 pub use cluster::Cluster;
 pub use config::{Config, Timing};
+pub use detection::vouching::question_of_life;
 pub use error::{Error, Gone, Stopped};
 pub use latest::{Ended, Follower};
 pub use liveness::last_beat::LastBeat;
+pub use liveness::registrant::register_key;
 pub use membership::doorstep::wait_for_peers;
-pub use peers::{Channel, Visit, fuzz_peer_bytes};
+pub use peers::{Channel, Class, UNSERVED, Visit, fuzz_peer_bytes};
 pub use recovery::Replay;
 pub use recovery::blockage::{BLOCKED_AFTER, Blockage};
 pub use recovery::fence::Fenced;
-pub use recovery::notice::notice_of_fence;
+pub use recovery::notice::{Readiness, notice_of_fence};
 pub use sectors::read_errors::{
     Patience, READ_PATIENCE, READ_PAUSE, Stretch, read_around_errors, read_sectors, read_steadily,
 };
@@ -49,6 +51,7 @@ pub use sectors::remap::RemappedDisk;
 pub use sectors::slots::damaged_slots;
 pub use sectors::write_errors::unwritable_sectors;
 pub use stats::Stats;
+pub use view::history::{Aftermath, History};
 pub use view::{Member, Standing, View};
 
 type Result<T, E = Error> = std::result::Result<T, E>;

@@ -44,6 +44,9 @@ pub enum Error {
     /// The first connection or login failed.
     #[error("cannot use the disk at {0}")]
     Connect(String),
+    /// One of a volume's LUNs is missing, or is not the right one. The text names it, and says what to do.
+    #[error("{0}")]
+    Lun(String),
     /// The session was closed. A command that was in flight may have happened.
     #[error("the session with the disk is closed")]
     Closed,

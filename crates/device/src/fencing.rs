@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use async_trait::async_trait;
 
-use crate::{Result, SECTOR_BYTES};
+use crate::{Disk, Result, SECTOR_BYTES};
 
 /// A sector in which a fence of this handle would show.
 pub struct Witness {
@@ -49,7 +49,25 @@ pub struct DrainMark {
     pub rewrite: Box<Rewrite>,
     /// Whether the sector says already that the handle is not draining. If not, the handle has it say so when it can.
     pub is_clear: bool,
+    /// A bit for each of the volume's LUNs on which a path is being drained.
+    pub drainers: Cell<u64>,
 }
+
+impl DrainMark {
+    /// What is to replace `sector`, now that the session with this `lun` is draining, or no longer is.
+    pub fn say(
+        &self,
+        lun: usize,
+        is_draining: bool,
+        sector: &[u8; SECTOR_BYTES],
+    ) -> Result<[u8; SECTOR_BYTES], Testimony> {
+        self.drainers.update(|others| others & !(1 << lun) | u64::from(is_draining) << lun);
+        (self.rewrite)(sector, self.drainers.get() != 0)
+    }
+}
+
+/// Gives the disk on which a witness or a mark lies, for as long as that is open.
+pub type Elsewhere = Rc<dyn Fn() -> Option<Disk>>;
 
 type Rewrite = dyn Fn(&[u8; SECTOR_BYTES], bool) -> Result<[u8; SECTOR_BYTES], Testimony>;
 
@@ -144,11 +162,17 @@ pub trait Fencing {
     /// fence, writes fail for good, even if the disk has this handle's key again.
     fn heed(&self, witness: &Rc<Witness>);
 
+    /// The same, for a witness that lies in another `place`.
+    fn heed_elsewhere(&self, witness: &Rc<Witness>, place: Elsewhere);
+
     /// Whether writes fail because a witness has shown that the disk was put back to an earlier state.
     fn has_been_put_back(&self) -> bool;
 
     /// Until `mark` is dropped, it is written before each drain and after it.
     fn keep_mark(&self, mark: &Rc<DrainMark>);
+
+    /// The same, for a mark that lies in another `place`. This disk is its volume's `lun`.
+    fn keep_mark_elsewhere(&self, mark: &Rc<DrainMark>, lun: usize, place: Elsewhere);
 
     /// What the disk claims to support.
     async fn capabilities(&self) -> Result<Capabilities>;

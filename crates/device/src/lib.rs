@@ -8,13 +8,14 @@
 //!   check that the [session](Device::session) is still the same.
 //! - The disk may stall, restart or fail over. That delays a caller, and never gives it an error.
 //!
-//! [`Device`] moves data and [`Fencing`] decides who may. The `iscsi` crate implements them.
+//! [`Device`] moves data and [`Fencing`] decides who may. The `iscsi` crate implements them for one LUN, and `luns` for all of a volume.
 
 mod error;
 mod fencing;
 mod stats;
 mod trials;
 
+use std::any::Any;
 use std::net::IpAddr;
 use std::rc::Rc;
 
@@ -22,9 +23,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 
 pub use error::{Error, Result};
-pub use fencing::{Capabilities, DrainMark, Fencing, Preempt, Testimony, Witness};
-pub use stats::{PathState, PathStatus, Stats};
-pub use trials::{Doubt, Finding, Trials, Verdict};
+pub use fencing::{Capabilities, DrainMark, Elsewhere, Fencing, Preempt, Testimony, Witness};
+pub use stats::{Latency, LunStats, PathState, PathStatus, Stats};
+pub use trials::{Decoy, Doubt, Finding, Login, OtherMachine, Trials, Verdict};
 
 /// The unit of every offset and length, and the most that a disk writes atomically.
 pub const SECTOR_BYTES: usize = 512;
@@ -44,7 +45,7 @@ pub enum Swap {
 
 /// One node's access to the shared disk. Offsets and lengths are in bytes, and are whole sectors.
 #[async_trait(?Send)]
-pub trait Device: Fencing + Trials {
+pub trait Device: Any + Fencing + Trials {
     /// Reads any number of sectors.
     async fn read(&self, offset: u64, len: usize) -> Result<Bytes>;
 
@@ -55,6 +56,9 @@ pub trait Device: Fencing + Trials {
 
     /// Writes any number of sectors, durably. Until it returns, a crash may keep any subset of them.
     async fn write(&self, offset: u64, data: Bytes) -> Result<()>;
+
+    /// [`Device::write`], which may take a read of the same sectors along. True if that has shown `data`. False proves nothing.
+    async fn write_and_look(&self, offset: u64, data: Bytes) -> Result<bool>;
 
     /// Replaces one sector, atomically and durably, if it holds `expected`.
     async fn compare_and_write(
@@ -90,6 +94,12 @@ pub trait Device: Fencing + Trials {
     /// What tells this disk from a copy of it: the LUN's name and number, and the portals that lead there.
     fn identity(&self) -> String;
 
+    /// The URL by which it was reached.
+    fn url(&self) -> String;
+
+    /// What its array calls it. The name that is most surely unique comes first.
+    fn names(&self) -> Vec<String>;
+
     /// The disk's size.
     fn capacity_bytes(&self) -> u64;
 
@@ -104,6 +114,9 @@ pub trait Device: Fencing + Trials {
 
     /// A count that changes whenever any controller answers anything, be it only a ping or one step of a login.
     fn times_heard(&self) -> u64;
+
+    /// How long ago the newest read or write was sent that has succeeded. Of several LUNs, only the first counts.
+    fn since_served(&self) -> std::time::Duration;
 
     /// The address from which this node reaches the disk. Unless told otherwise, it meets its peers there.
     fn local_ip(&self) -> IpAddr;

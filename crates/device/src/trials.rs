@@ -1,6 +1,9 @@
 //! Trying on a disk what fencing will ask of it, before a volume depends on that. No trial changes a sector.
 
+use std::net::IpAddr;
+
 use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
 
 use crate::Result;
 
@@ -24,6 +27,13 @@ pub enum Verdict {
     Unknown(String),
 }
 
+impl Verdict {
+    /// [`Self::Met`], or else unmet for the reason `otherwise`.
+    pub fn of(is_met: bool, otherwise: &str) -> Self {
+        if is_met { Self::Met } else { Self::Unmet(otherwise.to_owned()) }
+    }
+}
+
 /// Whether a trial includes what a disk's maker is known to get right.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Doubt {
@@ -34,11 +44,49 @@ pub enum Doubt {
     WhatCanVary,
 }
 
-/// What `allmend check-disk` and `mkfs` ask of a disk.
+/// A session that is open only so that another machine can try to end it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Decoy {
+    /// The name under which it has logged in.
+    pub initiator_name: String,
+    /// What tells it from other sessions of that name.
+    pub isid: u64,
+    /// The portal group's tag, and the target port's number.
+    pub port: (usize, Option<u16>),
+    /// The address from which it reaches the disk.
+    pub source: IpAddr,
+}
+
+/// How a login under the name of a [`Decoy`] has fared.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Login {
+    /// The disk has let it in.
+    Granted,
+    /// It has not, for this reason.
+    Refused(String),
+    /// None from another address has reached the disk.
+    NotTried,
+}
+
+/// Somebody who may reach the disk from another address.
 #[async_trait(?Send)]
-pub trait Trials {
-    /// Whether a flush can succeed when the disk's storage is full. It only asks the disk to describe itself.
-    async fn examine_cache(&self) -> Result<Finding>;
+pub trait OtherMachine {
+    /// Has him log in under the name and ISID of `decoy`.
+    async fn log_in_as(&self, decoy: &Decoy) -> Login;
+}
+
+/// What `allmend check-disk`, `mkfs` and a mount ask of a disk.
+#[async_trait(?Send)]
+pub trait Trials: OtherMachine {
+    /// Judges the disk's cache and its other settings. It only asks the disk to describe itself.
+    async fn examine_settings(&self) -> Result<Vec<Finding>>;
+
+    /// Makes those trials of a fence that disturb no node, with the help of `other` if he can give it. If this node
+    /// `is_alone`, a disk that does not say whether it can be reset is also reset. This handle must be registered.
+    async fn try_beside_nodes(&self, other: &dyn OtherMachine, is_alone: bool) -> Result<Vec<Finding>>;
+
+    /// Whether a login from `source`, which is a second address of this machine, ends a session that came from the first.
+    async fn try_second_address(&self, source: IpAddr) -> Result<Finding>;
 
     /// Registers a second initiator under `victim_key`, fences that, and resets the disk, which disturbs all who use
     /// it. This handle must be registered, and the reservation must stand.

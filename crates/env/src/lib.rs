@@ -21,7 +21,7 @@ mod turns;
 
 pub use alarm::{Alarm, sleep_until_exactly};
 pub use allmend_boxed::boxed;
-pub use faults::{Bug, failpoint, planted, reached};
+pub use faults::{Bug, HAS_FAULTS, failpoint, is_skipped, planted, reached};
 #[cfg(feature = "faults")]
 pub use known_bugs::{known_bug, known_race, skipped};
 pub use lobby::Lobby;

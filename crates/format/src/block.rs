@@ -48,6 +48,8 @@ pub enum BlockKind {
     Ledger = 6,
     /// A page of a slot's quota counters.
     Counters = 7,
+    /// An inode as it was, for [snapshots](crate::snapshot).
+    Copy = 8,
 }
 
 /// Why bytes from the disk were not accepted.
@@ -109,7 +111,7 @@ impl Block {
         }
         block.header_mut().seal = Seal::default();
         match block.kind().ok_or(Damage::Malformed("its kind is unknown"))? {
-            BlockKind::Inode => inode::verify(&block)?,
+            BlockKind::Inode | BlockKind::Copy => inode::verify(&block)?,
             BlockKind::Node => node::verify(block.node())?,
             BlockKind::Ledger => ledger::verify(&block)?,
             BlockKind::Tombstone | BlockKind::Group | BlockKind::Bitmap | BlockKind::Counters => {}
@@ -156,7 +158,7 @@ impl Block {
     pub fn kind(&self) -> Option<BlockKind> {
         use BlockKind::*;
         let kind = self.header().kind.get();
-        [Inode, Node, Tombstone, Group, Bitmap, Ledger, Counters]
+        [Inode, Node, Tombstone, Group, Bitmap, Ledger, Counters, Copy]
             .into_iter()
             .find(|known| *known as u16 == kind)
     }
@@ -179,6 +181,13 @@ impl Block {
     /// Rises with every change. A tree node has the version that its inode got in the same change.
     pub fn version(&self) -> u64 {
         self.header().version.get()
+    }
+
+    /// The same contents, as a block of `kind` at `addr`.
+    pub fn moved(&self, kind: BlockKind, addr: BlockAddr) -> Self {
+        let mut block = self.clone();
+        (block.header_mut().kind, block.header_mut().addr) = ((kind as u16).into(), addr.0.into());
+        block
     }
 
     /// Sets the version.

@@ -32,10 +32,13 @@ pub(crate) const MOVED_SECTORS: U64 = U64::new(1);
 /// Among the incompatible features: the superblock has a stand-in (see `moved`).
 pub(crate) const MOVED_SUPERBLOCK: U64 = U64::new(2);
 
+/// Among the incompatible features: the volume lies on [several LUNs](crate::luns).
+pub(crate) const SEVERAL_LUNS: U64 = U64::new(1 << 4);
+
 /// Among the incompatible features: the volume has room for over 1,024 slots, and a second set of tables (see `geometry`).
 pub(crate) const WIDE: U64 = U64::new(1 << 6);
 
-/// An addition that `allmend features enable` can give to an existing volume. A new volume has them all.
+/// An addition that `allmend features enable` can give to an existing volume. A new volume has those in [`Feature::ALL`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Feature {
     /// A node states on the disk how long its lease and its kernel's pages may outlast it.
@@ -47,7 +50,6 @@ pub enum Feature {
     /// A ledger lists blocks that the disk will not write, which no file or pool may have again.
     RetiredBlocks,
     /// The view states each member's [`Traits`](crate::Traits), and a partition's keepers may change within one view.
-    /// Nodes also take it to mean that every member speaks protocol 10.
     Racks,
     /// A heartbeat may state how soon its writer is to be fenced, and report on a sample of the members in a survey.
     EarlyFences,
@@ -63,6 +65,14 @@ pub enum Feature {
     StrongSums,
     /// Everybody keeps a copy of the table of bad sectors up to date, and both have been written.
     TableCopy,
+    /// Each of that copy's two places has a block to itself, at the end of the spares.
+    SeparateCopies,
+    /// A record of the trash says whether it [is adopted](crate::trash::Removal::is_adopted).
+    AdoptedRemovals,
+    /// The view lists the dead nodes whose advisory locks are [retained](crate::view::Roster::retained), which every node then heeds.
+    RetainedLocks,
+    /// The volume may have [snapshots](crate::snapshot), whose blocks every node then keeps.
+    Snapshots,
 }
 
 /// What there is to know of a [`Feature`].
@@ -74,12 +84,12 @@ pub struct About {
     /// The first version of the protocol whose speakers know it.
     pub protocol: u16,
     /// The incompatible flag that announces it, and the compatible flag that makes it active.
-    /// `docs/format.md` lists those that are reserved.
+    /// `crates/format/README.md` lists those that are reserved.
     bit: u32,
 }
 
 impl Feature {
-    /// Those that this program knows.
+    /// Those that every volume should have.
     pub const ALL: &[Self] = &[
         Self::StatedLeases,
         Self::DrainMarks,
@@ -93,7 +103,16 @@ impl Feature {
         Self::Trash,
         Self::StrongSums,
         Self::TableCopy,
+        Self::SeparateCopies,
+        Self::AdoptedRemovals,
+        Self::RetainedLocks,
     ];
+
+    /// Those that a volume gets only when they are asked for by name.
+    pub const ON_REQUEST: &[Self] = &[Self::Snapshots];
+
+    /// Those of release 0.2.0, without which a volume mounts only read-only. No later one is ever added.
+    pub const REQUIRED: &[Self] = Self::ALL.split_at(10).0;
 
     /// Its name, its gain and its numbers.
     pub const fn about(self) -> About {
@@ -110,6 +129,21 @@ impl Feature {
             Self::TableCopy => {
                 ("table-copy", 21, 12, "damage to the table of bad sectors stops no node, and loses nothing")
             }
+            Self::SeparateCopies => (
+                "separate-copies",
+                22,
+                13,
+                "one bad block cannot take both the table of bad sectors and its copy",
+            ),
+            Self::AdoptedRemovals => {
+                ("adopted-removals", 26, 13, "a dead node's wrong clock does not mislead the trash")
+            }
+            Self::RetainedLocks => (
+                "retained-locks",
+                25,
+                13,
+                "a node that can rejoin keeps its jobs' locks through a short outage",
+            ),
             Self::StatedLeases => (
                 "stated-leases",
                 7,
@@ -134,13 +168,11 @@ impl Feature {
             Self::Quotas => {
                 ("quotas", 16, 10, "`allmend quota set` can limit the space and the files of a tree")
             }
+            Self::Snapshots => {
+                ("snapshots", 3, 13, "`allmend snapshot` can keep the volume as it is at one moment")
+            }
             Self::Trash => ("trash", 18, 11, "`allmend trash` can bring back what was removed from a tree"),
-            Self::Racks => (
-                "racks",
-                13,
-                10,
-                "a silent node or rack holds up no file that it never touched; fewer calls ask every node",
-            ),
+            Self::Racks => ("racks", 13, 10, "a silent node or rack holds up no file that it never touched"),
             Self::FileFlags => {
                 ("file-flags", 19, 11, "`chattr` can make files and directories immutable or append-only")
             }
@@ -159,6 +191,8 @@ impl Feature {
         match self {
             Self::Trash => Some(Self::Quotas),
             Self::StrongSums => Some(Self::Checksums),
+            Self::SeparateCopies => Some(Self::TableCopy),
+            Self::RetainedLocks => Some(Self::Racks),
             _ => None,
         }
     }
@@ -179,10 +213,15 @@ impl FromStr for Feature {
 
     fn from_str(text: &str) -> Result<Self, String> {
         let wanted = text.trim().to_lowercase().replace(['_', ' '], "-");
-        Self::ALL.iter().copied().find(|feature| feature.about().name == wanted).ok_or_else(|| {
-            let names = Vec::from_iter(Self::ALL.iter().map(|feature| feature.about().name));
-            format!("this release has no such feature; it has {}", names.join(", "))
-        })
+        Self::ALL
+            .iter()
+            .chain(Self::ON_REQUEST)
+            .copied()
+            .find(|feature| feature.about().name == wanted)
+            .ok_or_else(|| {
+                let names = Vec::from_iter(Self::ALL.iter().map(|feature| feature.about().name));
+                format!("this release has no such feature; it has {}", names.join(", "))
+            })
     }
 }
 
@@ -205,15 +244,17 @@ impl Features {
     pub const KNOWN: Self = Self {
         incompatible: U64::new(
             Self::OF_NEW_VOLUMES.incompatible.get()
+                | Feature::Snapshots.mask()
                 | MOVED_SECTORS.get()
                 | MOVED_SUPERBLOCK.get()
+                | SEVERAL_LUNS.get()
                 | WIDE.get(),
         ),
         read_only: U64::new(QUOTA_FILE.get() | TRASH.get()),
-        ..Self::OF_NEW_VOLUMES
+        compatible: U64::new(Self::OF_NEW_VOLUMES.compatible.get() | Feature::Snapshots.mask()),
     };
 
-    /// Every [`Feature`], active.
+    /// Every one of [`Feature::ALL`], active.
     pub const OF_NEW_VOLUMES: Self = {
         let (mut all, mut rest) = (0, Feature::ALL);
         while let [feature, others @ ..] = rest {
@@ -315,9 +356,23 @@ impl Features {
 mod tests {
     use super::*;
 
+    /// The incompatible flags that `crates/format/README.md` reserves. A feature that takes its flag removes it from both lists.
+    const RESERVED: &[u32] = &[5, 23, 24];
+
+    #[test]
+    fn a_reserved_flag_is_refused_as_unknown() {
+        for mask in RESERVED.iter().map(|bit| 1 << bit) {
+            let features = Features { incompatible: U64::new(mask), ..Features::default() };
+            assert_eq!(features.check_readable(), Err(SuperblockError::Incompatible(mask)));
+        }
+    }
+
     #[test]
     fn each_feature_has_flags_and_a_name_of_its_own() {
-        assert_eq!(Features::KNOWN.incompatible.get().count_ones() as usize, Feature::ALL.len() + 3);
+        assert_eq!(
+            Features::KNOWN.incompatible.get().count_ones() as usize,
+            Feature::ALL.len() + Feature::ON_REQUEST.len() + 4
+        );
         for feature in Feature::ALL {
             assert_eq!(feature.to_string().to_uppercase().replace('-', "_").parse(), Ok(*feature));
         }

@@ -13,7 +13,9 @@ use crate::group::BITMAP_BLOCKS;
 use crate::growth::Annex;
 use crate::remap::SPARE_SECTORS;
 use crate::view::PAGE_SLOTS;
-use crate::{BLOCK_BYTES, BlockAddr, Extent, FileId, GroupId, SECTOR_BYTES, Slot, Superblock, TABLE_SLOTS};
+use crate::{
+    BLOCK_BYTES, BlockAddr, Extent, Feature, FileId, GroupId, SECTOR_BYTES, Slot, Superblock, TABLE_SLOTS,
+};
 
 const VIEW: Extent = Extent { start: BlockAddr(1), blocks: 32 };
 const SECTOR_TABLE_BLOCKS: u64 = (TABLE_SLOTS as usize * SECTOR_BYTES / BLOCK_BYTES) as u64;
@@ -24,6 +26,7 @@ const KEEPERS: u64 = JOURNAL_HEADS + SECTOR_TABLE_BLOCKS;
 const REMAP_TABLE: u64 = KEEPERS + SECTOR_TABLE_BLOCKS;
 pub(crate) const SPARES: u64 = REMAP_TABLE + 1;
 const SPARES_END: u64 = SPARES + SPARE_SECTORS * SECTOR_BYTES as u64 / BLOCK_BYTES as u64;
+const SEPARATE_COPIES: u64 = SPARES_END - 2;
 
 /// What a wide volume adds comes after all that has the same place on every volume.
 const TABLE_PAGES: usize = TABLE_SLOTS as usize / PAGE_SLOTS;
@@ -100,20 +103,32 @@ impl Superblock {
         self.place_of(BlockAddr(REMAP_TABLE).offset())
     }
 
-    /// Where its copy is: after the keepers' records, and so in another block, unless those leave no room.
+    /// Where its copy is.
     pub fn remap_copy_offset(&self) -> u64 {
-        self.keepers_offset(self.partitions + u16::from(self.partitions == TABLE_SLOTS))
+        self.remap_copy_offsets(self.features.is_active(Feature::SeparateCopies))[0]
     }
 
-    /// Where the second copy is, which takes the changes that the first cannot. It lies a block further, if there is room.
+    /// Where the second copy is.
     pub fn remap_second_copy_offset(&self) -> u64 {
-        let sector = self.partitions + (BLOCK_BYTES / SECTOR_BYTES) as u16;
-        self.keepers_offset(if sector < TABLE_SLOTS { sector } else { TABLE_SLOTS + 2 })
+        self.remap_copy_offsets(self.features.is_active(Feature::SeparateCopies))[1]
+    }
+
+    /// Where the two are if they `are_separate`. Otherwise they follow the keepers' records, or the table itself if those
+    /// leave no room.
+    pub fn remap_copy_offsets(&self, are_separate: bool) -> [u64; 2] {
+        if are_separate {
+            return [SEPARATE_COPIES, SEPARATE_COPIES + 1]
+                .map(|block| self.place_of(BlockAddr(block).offset()));
+        }
+        let first = self.partitions + u16::from(self.partitions == TABLE_SLOTS);
+        let second = self.partitions + (BLOCK_BYTES / SECTOR_BYTES) as u16;
+        [first, if second < TABLE_SLOTS { second } else { TABLE_SLOTS + 2 }].map(|it| self.keepers_offset(it))
     }
 
     /// The bytes that take the place of bad sectors.
     pub fn spare_area(&self) -> Range<u64> {
-        BlockAddr(SPARES).offset()..BlockAddr(SPARES_END).offset()
+        let has_copies = self.features.is_active(Feature::SeparateCopies);
+        BlockAddr(SPARES).offset()..BlockAddr(if has_copies { SEPARATE_COPIES } else { SPARES_END }).offset()
     }
 
     /// The bytes that hold the journal of `slot`: its ring, and in the last sector a copy of its head.

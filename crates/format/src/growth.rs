@@ -27,13 +27,19 @@ pub enum GrowthError {
     Annexes,
     #[error("the new slots' journals need room; enlarge the disk by at least {missing_mib} MiB first")]
     NoRoom { missing_mib: u64 },
+    #[error("the volume's table of LUNs is full; enlarge a LUN instead")]
+    Luns,
+    #[error("the volume has all the space that it can have; for more, copy the files to a new volume")]
+    Largest,
 }
 
 impl Superblock {
     /// The volume laid out with `slots` in all, and with as many groups as then fit a disk of `disk_bytes`.
     pub fn laid_out(&self, disk_bytes: u64, slots: Option<u16>) -> Result<Self, GrowthError> {
         let mut next = self.clone();
-        next.blocks = (disk_bytes / BLOCK_BYTES as u64).clamp(self.blocks, BLOCKS_MAX);
+        let may_have_snapshots = self.features.is_announced(crate::Feature::Snapshots);
+        let blocks_max = if may_have_snapshots { crate::snapshot::VOLUME_BLOCKS_MAX } else { BLOCKS_MAX };
+        next.blocks = (disk_bytes / BLOCK_BYTES as u64).min(blocks_max).max(self.blocks);
         next.slots = slots.unwrap_or(self.slots);
         if !(self.slots..=self.slots_max).contains(&next.slots) {
             return Err(GrowthError::Slots { least: self.slots, most: self.slots_max });
@@ -51,7 +57,7 @@ impl Superblock {
             });
         }
         let more = (limit.0 - end.0) / u64::from(self.group_blocks);
-        next.groups += more.min((self.groups_max - self.groups).into()) as u32;
+        next.groups += more.min((self.groups_limit() - self.groups).into()) as u32;
         Ok(next)
     }
 
@@ -141,7 +147,7 @@ mod tests {
         let large = Superblock::plan(200 << 40, Plan::default(), || 1).unwrap();
         let grown = large.laid_out(3 << 50, Some(512)).unwrap().opened();
         assert!(grown.space_blocks() > grown.blocks / 1000 * 999);
-        assert_eq!(large.laid_out(200 << 40, Some(513)), Err(GrowthError::Slots { least: 256, most: 512 }));
+        assert_eq!(large.laid_out(200 << 40, Some(1025)), Err(GrowthError::Slots { least: 256, most: 1024 }));
         assert!(matches!(large.laid_out(200 << 40, Some(257)), Err(GrowthError::NoRoom { .. })));
     }
 }

@@ -8,7 +8,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::block::{view, view_mut};
 use crate::quota::Label;
-use crate::{Block, Damage, FileId, node};
+use crate::{Block, BlockKind, Damage, FileId, node};
 
 /// The largest size of a file.
 pub const SIZE_MAX: u64 = i64::MAX as u64;
@@ -47,7 +47,7 @@ pub struct Inode {
     pub parent: FileId,
     /// The block's version at the last change of a file's contents. Unlike a time, nobody can set it.
     pub content_version: U64,
-    /// The first key that the name of a prepared link may have.
+    /// The first key that the name of a prepared link may have. In a deadlist, the serial of its next item.
     pub prepared_key: U64,
     /// How often a node has had to drop writes that had returned. It wraps around.
     pub losses: U32,
@@ -67,8 +67,11 @@ pub struct Inode {
     pub(crate) for_trash: [u8; 16],
     /// When a directory was last moved to another, or given permissions that may let more users in. The trash goes by it.
     pub opened: Time,
+    /// These two are for [snapshots](crate::snapshot).
+    pub(crate) previous: [u8; 5],
+    pub(crate) catalogue: [u8; 15],
     /// Room for later [`Features`](crate::Features). It is zeros in a new inode, and otherwise left as found.
-    spare: [u8; 24],
+    spare: [u8; 4],
     /// How many records of the [trash](crate::trash) refer to it.
     pub records: U32,
     /// For a directory, the tree whose trash last got one of its names.
@@ -101,7 +104,7 @@ impl Hole {
     }
 }
 
-/// A fact about a file. `docs/format.md` lists the values that are reserved.
+/// A fact about a file. `crates/format/README.md` lists the values that are reserved.
 #[derive(Clone, Copy, Debug)]
 pub enum Flag {
     /// Its bytes are chunks in the tree, not blocks. They cover exactly its size.
@@ -136,6 +139,8 @@ pub enum Flag {
     Bin = 1 << 17,
     /// The directory has come back from the trash.
     Restored = 1 << 18,
+    /// It is the catalogue of [snapshots](crate::snapshot), or a deadlist. A deadlist's size is how many blocks it lists.
+    History = 1 << 24,
 }
 
 bitflags::bitflags! {
@@ -301,7 +306,8 @@ pub(crate) fn verify(block: &Block) -> Result<(), Damage> {
         return Err(Damage::Malformed("its size is impossible"));
     }
     let file = block.owner().as_file();
-    if file.block() != block.addr() || (file.creator().is_none() && file != FileId::offline(file.block())) {
+    let is_elsewhere = file.block() != block.addr() && block.kind() != Some(BlockKind::Copy);
+    if is_elsewhere || (file.creator().is_none() && file != FileId::offline(file.block())) {
         return Err(Damage::Misplaced);
     }
     node::verify(block.node())

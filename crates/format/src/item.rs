@@ -16,7 +16,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::inode::FileKind;
 use crate::node::VALUE_BYTES_MAX;
-use crate::{BlockAddr, Damage, Extent, FileId, Slot, Superblock};
+use crate::snapshot::{Epoch, split_birth, with_birth};
+use crate::{Damage, Extent, FileId, Slot, Superblock};
 
 /// The keys of a file's contents.
 pub const CONTENT: RangeInclusive<u64> = 0..=(1 << 62) - 1;
@@ -54,6 +55,8 @@ pub struct Mapping {
     pub extent: Extent,
     /// False for space that was only set aside, which reads as zeros.
     pub written: bool,
+    /// The epoch from which on [snapshots](crate::snapshot) have these bytes. No snapshot has those that are not written.
+    pub born: Epoch,
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -67,6 +70,11 @@ struct RawMapping {
 impl Mapping {
     /// The length of the item's value.
     pub const BYTES: usize = size_of::<RawMapping>();
+
+    /// A mapping from before any snapshot, or one that is not in a tree yet.
+    pub fn new(index: u64, extent: Extent, written: bool) -> Self {
+        Self { index, extent, written, born: Epoch::default() }
+    }
 
     /// The number within the file of the first block past the mapping.
     pub fn end(self) -> u64 {
@@ -90,7 +98,7 @@ impl Mapping {
     /// The item's value.
     pub fn encode(self) -> [u8; Self::BYTES] {
         let blocks = u32::try_from(self.extent.blocks).expect("no extent is larger than a group");
-        let (start, written) = (self.extent.start.0.into(), self.written.into());
+        let (start, written) = (with_birth(self.extent.start, self.born).into(), self.written.into());
         zerocopy::transmute!(RawMapping { start, blocks: blocks.into(), written })
     }
 
@@ -98,10 +106,11 @@ impl Mapping {
     pub fn decode(key: u64, value: &[u8], superblock: &Superblock) -> Result<Self, Damage> {
         let malformed = Damage::Malformed("it maps blocks that no file can have");
         let raw = RawMapping::ref_from_bytes(value).map_err(|_| malformed)?;
-        let extent = Extent { start: BlockAddr(raw.start.get()), blocks: raw.blocks.get().into() };
-        superblock.group_of(extent).filter(|_| key < 1 << 51).ok_or(malformed)?;
+        let (start, born) = split_birth(raw.start.get());
+        let extent = Extent { start, blocks: raw.blocks.get().into() };
+        superblock.group_of(extent).filter(|_| key < 1 << 51 && born <= Epoch::MAX).ok_or(malformed)?;
         let index = (key + 1).checked_sub(extent.blocks).ok_or(malformed)?;
-        Ok(Self { index, extent, written: raw.written != 0 })
+        Ok(Self { index, extent, written: raw.written != 0, born })
     }
 }
 

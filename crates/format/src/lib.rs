@@ -2,7 +2,7 @@
 //!
 //! The mount, `mkfs` and `fsck` share this crate and nothing else of each other. Whatever comes
 //! from the disk enters through a verifier, after which no accessor can panic. All integers are
-//! little-endian. `docs/format.md` draws the layouts.
+//! little-endian. `crates/format/README.md` draws the layouts.
 
 mod block;
 pub mod bypass;
@@ -16,6 +16,7 @@ pub mod inode;
 pub mod item;
 pub mod keepers;
 pub mod ledger;
+pub mod luns;
 pub mod mixes;
 mod moved;
 pub mod node;
@@ -27,6 +28,7 @@ pub mod remap;
 mod seal;
 mod sector;
 pub mod slot;
+pub mod snapshot;
 pub mod sums;
 mod superblock;
 mod traits;

@@ -236,7 +236,7 @@ impl Block {
     }
 
     fn node_start(&self) -> usize {
-        if self.kind() == Some(BlockKind::Inode) { size_of::<Inode>() } else { 0 }
+        if matches!(self.kind(), Some(BlockKind::Inode | BlockKind::Copy)) { size_of::<Inode>() } else { 0 }
     }
 }
 

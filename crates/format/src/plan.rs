@@ -31,6 +31,10 @@ pub enum PlanError {
     JournalSize,
     #[error("{slots} journals of {journal_mib} MiB leave no room for files; ask for fewer or smaller ones")]
     NoRoom { slots: u16, journal_mib: u64 },
+    #[error("the first LUN holds the volume's tables, and needs {mib} MiB for them; name a larger one first")]
+    FirstLun { mib: u64 },
+    #[error("a volume has at most {} LUNs, and fewer if their URLs are long", crate::luns::LUNS_MAX)]
+    Luns,
 }
 
 impl Superblock {
@@ -65,8 +69,8 @@ impl Superblock {
             ledger_pages: (journal_blocks / 32).clamp(48, 1024),
             groups: 0,
             group_blocks: 0,
-            // Every mount reads this many control sectors, so the room is not free.
-            slots_max: (4 * slots).min(slots + 256).min(SLOTS_MAX),
+            // Every mount reads this many control sectors, so the room is not free. Up to a table's worth it takes no feature.
+            slots_max: (4 * slots).min(TABLE_SLOTS.max(slots + 256)).min(SLOTS_MAX),
             groups_max: 0,
             open_slots: slots,
             open_groups: 0,

@@ -21,40 +21,7 @@ pub struct Protocols {
 impl Protocols {
     /// What this release speaks. A release that adds a message raises `newest`, and sends that message only
     /// to peers that have agreed on it. It raises `oldest` no further than the last release's `newest`.
-    pub const SPOKEN: Self = Self { oldest: 8, newest: 12 };
-
-    /// The first version in which a node hears that a file which it has open becomes a program.
-    pub const NEW_PROGRAMS: u16 = 10;
-
-    /// The first version in which a node that has a file mapped for writing reads it for the others.
-    pub const MAPPERS: u16 = 9;
-
-    /// The first in which it looks for lost copies into that mapping when another node syncs the file.
-    pub const LOST_COPIES: u16 = 12;
-
-    /// The first in which a node keeps another's advisory locks and pins for that one's successor.
-    pub const TRUSTS: u16 = 10;
-
-    /// The first in which a node says which inode its journal has for a block.
-    pub const FILE_HANDLES: u16 = 11;
-
-    /// The first in which a node says which removed files its programs hold.
-    pub const HOLDERS: u16 = 12;
-
-    /// The first in which a node says who has waited longest in its line for an advisory lock.
-    pub const ELDERS: u16 = 12;
-
-    /// The first in which one node adds up for all how full the volume is.
-    pub const TREASURERS: u16 = 10;
-
-    /// The first in which one node polls the quotas for all.
-    pub const QUOTA_BOOKS: u16 = 11;
-
-    /// The first in which a node tells another its time of day.
-    pub const CLOCKS: u16 = 12;
-
-    /// The first in which a node lets an idle connection stay closed.
-    pub const IDLE_LINKS: u16 = 10;
+    pub const SPOKEN: Self = Self { oldest: 11, newest: 13 };
 
     /// The newest version in both ranges, if there is one.
     pub fn agree(self, other: Self) -> Option<u16> {

@@ -6,7 +6,7 @@
 //! one, so a ring is never zeroed.
 
 use zerocopy::little_endian::{U16, U32, U64};
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 pub use crate::delta::Delta;
 use crate::delta::{self, DELTA_BYTES_MAX};
@@ -56,6 +56,41 @@ impl Stamp {
     pub fn node(self) -> NodeId {
         NodeId { slot: Slot(self.slot.get()), generation: self.generation.get() }
     }
+
+    /// What tells the journal from all others.
+    pub fn nonce(self) -> u64 {
+        self.nonce.get()
+    }
+}
+
+/// Where the replays of a slot's last journals ended, newest first. Each is a journal's nonce and a position, or zeros.
+///
+/// It needs no feature flag. A program that does not know it writes zeros, which say nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(transparent)]
+pub struct Ends([[U64; 2]; Ends::KEPT]);
+
+impl Default for Ends {
+    fn default() -> Self {
+        Self::new_zeroed()
+    }
+}
+
+impl Ends {
+    /// How many there is room for.
+    pub const KEPT: usize = 29;
+
+    /// These, after the replay of the journal `stamp` has found its `end`.
+    pub fn with(mut self, stamp: Stamp, end: u64) -> Self {
+        self.0.rotate_right(1);
+        self.0[0] = [stamp.nonce, end.into()];
+        self
+    }
+
+    /// The end of the journal with this `nonce`, if it is among them.
+    pub fn of(&self, nonce: u64) -> Option<u64> {
+        self.0.iter().find(|[it, _]| *it == nonce && nonce != 0).map(|[_, end]| end.get())
+    }
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -66,7 +101,7 @@ struct RawHead {
     stamp: Stamp,
     open: U16,
     tail: U64,
-    reserved: [u8; 464],
+    ends: Ends,
 }
 
 const _: () = assert!(size_of::<RawHead>() == SECTOR_BYTES);
@@ -96,12 +131,18 @@ pub struct Head {
     pub stamp: Stamp,
     /// The position of the oldest commit that a replay needs; `None` once closed or replayed.
     pub tail: Option<u64>,
+    /// What has become of the slot's earlier journals.
+    pub ends: Ends,
 }
 
 impl Head {
     /// The head of a journal that holds nothing and that nobody has open.
     pub fn unused(volume: VolumeId, slot: Slot) -> Self {
-        Self { stamp: Stamp::new(volume, NodeId { slot, generation: 0 }, 0), tail: None }
+        Self {
+            stamp: Stamp::new(volume, NodeId { slot, generation: 0 }, 0),
+            tail: None,
+            ends: Ends::default(),
+        }
     }
 
     /// Accepts `sector` as the head of `slot`, unless it is damaged or from elsewhere.
@@ -113,7 +154,7 @@ impl Head {
             && (raw.stamp.volume, raw.stamp.node().slot) == (volume, slot)
             && tail.is_multiple_of(SECTOR_BYTES as u64)
             && tail < POSITION_MAX;
-        sound.then_some(Self { stamp: raw.stamp, tail: (raw.open != 0).then_some(tail) })
+        sound.then_some(Self { stamp: raw.stamp, tail: (raw.open != 0).then_some(tail), ends: raw.ends })
     }
 
     /// The head as a sector.
@@ -124,7 +165,7 @@ impl Head {
             stamp: self.stamp,
             open: u16::from(self.tail.is_some()).into(),
             tail: self.tail.unwrap_or(0).into(),
-            reserved: [0; _],
+            ends: self.ends,
         };
         raw.checksum = checksum_of(&raw);
         zerocopy::transmute!(raw)
@@ -379,7 +420,8 @@ mod tests {
 
     #[test]
     fn a_head_reads_back_only_in_its_own_slot() {
-        let head = Head { stamp: Stamp::new(VOLUME, NODE, 9), tail: Some(4096) };
+        let ends = Ends::default().with(Stamp::new(VOLUME, NODE, 8), 512);
+        let head = Head { stamp: Stamp::new(VOLUME, NODE, 9), tail: Some(4096), ends };
         assert_eq!(Head::decode(&head.encode(), VOLUME, NODE.slot), Some(head));
         assert_eq!(Head::decode(&head.encode(), VOLUME, Slot(3)), None);
     }

@@ -12,6 +12,9 @@ use crate::{InSector, SECTOR_BYTES, Sector, VolumeId};
 /// How many spare sectors a volume has.
 pub const SPARE_SECTORS: u64 = 2048;
 
+/// How many of them can be taken with [`Feature::SeparateCopies`](crate::Feature), which needs their last two blocks.
+pub const SPARES_BESIDE_COPIES: u64 = SPARE_SECTORS - 2 * (crate::BLOCK_BYTES / SECTOR_BYTES) as u64;
+
 /// How many runs of bad sectors the table can list.
 const ENTRIES_MAX: usize = 40;
 

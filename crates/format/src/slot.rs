@@ -26,7 +26,20 @@ const PATIENCE_STEPS: u64 = 64;
 /// In a key of a disk's trials, bits 36 to 55 hold this number.
 const OF_TRIALS: u64 = 0x3_71a1;
 
+/// The upper half of the mark that is kept for a successor. No key that is registered begins with a zero byte.
+const FOR_SUCCESSOR: u64 = 0x0053_7563;
+
 impl ReservationKey {
+    /// What the view has for its [holder](crate::view::Head::exclusive) while the only node, which has this `name`, is being reloaded.
+    pub fn for_successor_of(name: &str) -> Self {
+        Self(FOR_SUCCESSOR << 32 | u64::from(crate::checksum(name.as_bytes())))
+    }
+
+    /// See [`Self::for_successor_of`].
+    pub fn is_for_a_successor(self) -> bool {
+        self.0 >> 32 == FOR_SUCCESSOR
+    }
+
     /// This key, made to say for how long its owner may be silent, or to say nothing. The disk lists its keys
     /// however damaged the volume is, and to a release that knows nothing of this it is a key like any other.
     #[must_use]

@@ -6,12 +6,15 @@ use std::fmt;
 
 use bytes::Bytes;
 use zerocopy::little_endian::{U16, U32, U64};
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use crate::features::WIDE;
+use crate::features::{SEVERAL_LUNS, WIDE};
 use crate::group::{BITMAP_BLOCKS, BITMAPS_MAX};
 use crate::growth::{ANNEXES_MAX, Annex};
-use crate::{BLOCK_BYTES, Features, SECTOR_BYTES, SLOTS_MAX, SealKey, TABLE_SLOTS, VolumeId, checksum};
+use crate::luns::Label;
+use crate::{
+    BLOCK_BYTES, Features, SECTOR_BYTES, SLOTS_MAX, SealKey, Sector, TABLE_SLOTS, VolumeId, checksum,
+};
 
 const MAGIC: [u8; 8] = *b"Allmend\0";
 /// It is not meant to rise again: additions are [`Features`].
@@ -66,6 +69,21 @@ struct RawAnnex {
 }
 
 const _: () = assert!(size_of::<Raw>() == SECTOR_BYTES);
+
+/// A sector that has `body`, and that passes for the superblock of a volume with several LUNs and no blocks.
+pub(crate) fn dress(volume: VolumeId, body: &[u8]) -> Sector {
+    let features = Features { incompatible: SEVERAL_LUNS, ..Features::default() };
+    let mut raw = Raw { magic: MAGIC, version: VERSION.into(), volume, features, ..Raw::new_zeroed() };
+    raw.spare[..body.len()].copy_from_slice(body);
+    raw.checksum = raw.checksum();
+    zerocopy::transmute!(raw)
+}
+
+/// The volume and the body of such a sector.
+pub(crate) fn undress(bytes: &[u8]) -> Option<(VolumeId, &[u8])> {
+    let (raw, _) = Raw::ref_from_prefix(bytes).ok()?;
+    (raw.blocks == 0 && dress(raw.volume, &raw.spare) == raw.as_bytes()).then_some((raw.volume, &raw.spare))
+}
 
 /// What `mkfs` decided, and `grow` has added.
 #[derive(Clone, PartialEq, Eq)]
@@ -127,6 +145,8 @@ pub enum SuperblockError {
     Damaged,
     #[error("a repair of the volume was begun and not finished; run `allmend fsck --repair`")]
     UnfinishedRepair,
+    #[error("the disk is {0}; {advice}", advice = .0.advice())]
+    Labelled(Label),
 }
 
 impl Superblock {
@@ -136,6 +156,9 @@ impl Superblock {
         let (raw, _) = Raw::ref_from_prefix(bytes).map_err(|_| SuperblockError::NotAllmend)?;
         if raw.magic != MAGIC {
             return Err(SuperblockError::NotAllmend);
+        }
+        if let Some(label) = Label::decode(bytes) {
+            return Err(SuperblockError::Labelled(label));
         }
         match raw.version.get() {
             // A later format may have its checksum elsewhere.
@@ -224,6 +247,7 @@ impl Superblock {
             && (2..=BITMAP_BLOCKS * BITMAPS_MAX as u64).contains(&self.group_blocks.into())
             && self.blocks <= BLOCKS_MAX
             && self.end().0 < self.blocks
+            && self.do_luns_add_up()
     }
 }
 

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 /// How many racks can be told apart. With the flag and an entry's state, the number takes two bytes.
 const RACKS: u16 = 1023;
 
+/// The bit above those, which only [`Feature::RetainedLocks`](crate::Feature::RetainedLocks) allows.
+const RETAINS: u16 = 1 << 11;
+
 /// The traits of one incarnation. Zero states none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "u16")]
@@ -27,7 +30,17 @@ impl Traits {
 
     /// Its rack, if it has named one.
     pub fn rack(self) -> Option<Rack> {
-        (self.0 > 1).then_some(Rack(self.0 >> 1))
+        Some(Rack(self.0 >> 1 & RACKS)).filter(|rack| rack.0 != 0)
+    }
+
+    /// The same for a node that `retains` or does not.
+    pub fn retaining(self, retains: bool) -> Self {
+        Self(if retains { self.0 | RETAINS } else { self.0 & !RETAINS })
+    }
+
+    /// Whether it is to be [retained](crate::view::Roster::retained) when it dies.
+    pub fn retains(self) -> bool {
+        self.0 & RETAINS != 0
     }
 
     /// Whether a successor will take over its mount if it is fenced.
@@ -44,7 +57,7 @@ impl TryFrom<u16> for Traits {
     type Error = &'static str;
 
     fn try_from(bits: u16) -> Result<Self, Self::Error> {
-        if bits >> 1 <= RACKS { Ok(Self(bits)) } else { Err("no such rack") }
+        if (bits & !RETAINS) >> 1 <= RACKS { Ok(Self(bits)) } else { Err("no such rack") }
     }
 }
 

@@ -65,6 +65,8 @@ pub struct Removal {
     pub tree: QuotaId,
     /// When it was removed.
     pub time: Time,
+    /// Whether another node than its remover has filed it. Only [`Feature::AdoptedRemovals`](crate::Feature) allows that mark.
+    pub is_adopted: bool,
     /// By which user.
     pub remover: u32,
     /// About how many blocks its expiry frees.
@@ -96,12 +98,16 @@ struct RawRemoval {
     blocks: U64,
 }
 
+/// Beside the kind in its byte.
+const IS_ADOPTED: u8 = 0x80;
+
 impl Removal {
     /// The value of its note or its record.
     pub fn encode(&self) -> Vec<u8> {
-        let Self { file, kind, dir, tree, time, remover, blocks, ref name } = *self;
+        let Self { file, kind, dir, tree, time, is_adopted, remover, blocks, ref name } = *self;
+        let kind = kind as u8 | if is_adopted { IS_ADOPTED } else { 0 };
         let (tree, remover, blocks) = (Some(tree).into(), remover.into(), blocks.into());
-        [RawRemoval { file, kind: kind as u8, dir, tree, time, remover, blocks }.as_bytes(), name].concat()
+        [RawRemoval { file, kind, dir, tree, time, remover, blocks }.as_bytes(), name].concat()
     }
 
     /// Reads such a value.
@@ -110,10 +116,11 @@ impl Removal {
             let (raw, name) = RawRemoval::ref_from_prefix(value).ok()?;
             Some(Self {
                 file: raw.file,
-                kind: FileKind::from_number(raw.kind)?,
+                kind: FileKind::from_number(raw.kind & !IS_ADOPTED)?,
                 dir: Some(raw.dir).filter(|dir| dir.is_directory() && *dir != raw.file)?,
                 tree: raw.tree.get().filter(|tree| tree.is_possible())?,
                 time: raw.time,
+                is_adopted: raw.kind & IS_ADOPTED != 0,
                 remover: raw.remover.get(),
                 blocks: raw.blocks.get(),
                 name: DirEntry::is_name(name).then(|| name.to_vec())?,

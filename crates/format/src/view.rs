@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bypass::{BYPASSES_MAX, Bypass};
 use crate::slot::{Control, ReservationKey};
+use crate::snapshot::Epoch;
 use crate::{InSector, NodeId, SECTOR_BYTES, SLOTS_MAX, Sector, Slot, Superblock, TABLE_SLOTS, Traits};
 
 /// The most changes that the head holds.
@@ -25,12 +26,15 @@ const ITEMS_MAX: usize = 53;
 /// How many slots one page describes.
 pub const PAGE_SLOTS: usize = 64;
 
+/// How many of a slot's earlier incarnations can be retained at a time.
+const RETAINED_MAX: u32 = 6;
+
 const LOBBY_START: u64 = 32;
 const LOBBY_SECTORS: u64 = 224;
 
 /// What the view says of a slot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(into = "(u32, u16)", try_from = "(u32, u16)")]
+#[serde(into = "(u32, u32)", try_from = "(u32, u32)")]
 pub struct Entry {
     /// Every incarnation of an earlier generation is gone.
     pub generation: u32,
@@ -38,37 +42,66 @@ pub struct Entry {
     pub state: State,
     /// What it has said of itself.
     pub traits: Traits,
+    /// Bit *n* is set while the incarnation that lies *n* + 1 generations back is retained.
+    retained: u8,
 }
 
-/// On the disk the traits lie above the three bits of the state. So an entry that has none has the bytes that it had
-/// before there were any.
-impl From<Entry> for (u32, u16) {
+/// On the disk the traits lie above the three bits of the state, and the retained incarnations above those. So an entry
+/// that has neither has the bytes that it had before there were any.
+impl From<Entry> for (u32, u32) {
     fn from(entry: Entry) -> Self {
-        (entry.generation, entry.traits.bits() << 3 | entry.state as u16)
+        (
+            entry.generation,
+            u32::from(entry.retained) << 15 | u32::from(entry.traits.bits() << 3 | entry.state as u16),
+        )
     }
 }
 
-impl TryFrom<(u32, u16)> for Entry {
+impl TryFrom<(u32, u32)> for Entry {
     type Error = &'static str;
 
-    fn try_from((generation, bits): (u32, u16)) -> Result<Self, Self::Error> {
+    fn try_from((generation, bits): (u32, u32)) -> Result<Self, Self::Error> {
         use State::*;
         let states = [Absent, Active, Leaving, Suspect, Evicted, Expired, Void];
-        let state = *states.get(usize::from(bits & 7)).ok_or("no such state")?;
-        let entry = Self::new(generation, state, Traits::try_from(bits >> 3)?);
-        if entry.traits.bits() == bits >> 3 { Ok(entry) } else { Err("too long") }
+        let state = *states.get(bits as usize & 7).ok_or("no such state")?;
+        let entry =
+            Self::new(generation, state, Traits::try_from(bits as u16 >> 3 & 0xfff)?).retaining(bits >> 15);
+        if <(u32, u32)>::from(entry) == (generation, bits) { Ok(entry) } else { Err("too long") }
     }
 }
 
 impl Entry {
-    /// An entry takes six bytes at most. A generation that needs five of them leaves no room for traits.
+    /// An entry takes six bytes at most. A generation that needs four of them leaves no room for retention, and one that needs
+    /// five none for traits.
     pub fn new(generation: u32, state: State, traits: Traits) -> Self {
-        Self { generation, state, traits: if generation < 1 << 28 { traits } else { Traits::default() } }
+        let traits = if generation < 1 << 28 { traits } else { Traits::default() };
+        Self {
+            generation,
+            state,
+            traits: traits.retaining(traits.retains() && generation < 1 << 21),
+            retained: 0,
+        }
     }
 
-    /// That of a slot whose earlier incarnations are gone.
-    pub fn absent(generation: u32) -> Self {
-        Self { generation, ..Self::default() }
+    fn retaining(self, retained: u32) -> Self {
+        let retained = if self.generation < 1 << 21 { retained % (1 << RETAINED_MAX) } else { 0 };
+        Self { retained: retained as u8, ..self }
+    }
+
+    /// Gives the slot to this `generation` or keeps it free for that. Any earlier incarnation is gone.
+    pub fn pass_on(&mut self, generation: u32, state: State, traits: Traits) {
+        let has_died = self.traits.retains() && !matches!(self.state, State::Absent | State::Leaving);
+        let steps = generation.saturating_sub(self.generation).min(RETAINED_MAX + 1);
+        let retained = (u32::from(self.retained) << 1 | u32::from(has_died)) << steps >> 1;
+        *self = Self::new(generation, state, traits).retaining(retained);
+    }
+
+    /// The bit of `retained` that stands for this `generation`, if any does.
+    fn bit_of(self, generation: u32) -> u8 {
+        self.generation
+            .checked_sub(generation)
+            .filter(|back| *back <= RETAINED_MAX)
+            .map_or(0, |back| 1 << back >> 1)
     }
 
     /// Whether `control`, which was read later than this entry, disagrees with it.
@@ -135,6 +168,8 @@ pub struct Head {
     pub lingering: Vec<NodeId>,
     /// What control sectors would say if the disk could write them.
     pub bypasses: Vec<Bypass>,
+    /// The current epoch of snapshots. It only rises.
+    pub epoch: Epoch,
 }
 
 impl Head {
@@ -158,6 +193,7 @@ impl InSector for Head {
 
     fn is_sound(&self) -> bool {
         self.number < u64::MAX
+            && self.epoch <= Epoch::MAX
             && self.exclusive != Some(ReservationKey(0))
             && self.has_room_for(0)
             && self.bypasses.len() <= BYPASSES_MAX
@@ -207,6 +243,7 @@ impl Roster {
             changes,
             lingering,
             bypasses,
+            epoch: Epoch::default(),
         };
         Self { head, entries: vec![Entry::default(); superblock.slots_max.into()] }
     }
@@ -283,7 +320,7 @@ impl Roster {
     /// earlier incarnation, which is over since `node` found the slot free.
     pub fn admit(&mut self, node: NodeId, traits: Traits) {
         if self.head.exclusive.is_none() && self.state(node) == Some(State::Absent) {
-            self.entries[usize::from(node.slot.0)] = Entry::new(node.generation, State::Active, traits);
+            self.entries[usize::from(node.slot.0)].pass_on(node.generation, State::Active, traits);
         }
     }
 
@@ -296,7 +333,34 @@ impl Roster {
     pub fn remove(&mut self, node: NodeId) {
         if self.state(node).is_some() {
             let generation = node.generation.saturating_add(1);
-            self.entries[usize::from(node.slot.0)] = Entry::absent(generation);
+            self.entries[usize::from(node.slot.0)].pass_on(generation, State::Absent, Traits::default());
+        }
+    }
+
+    /// The dead nodes whose successors have yet to take up their advisory locks. Each is listed from the very view in which it
+    /// is expired or gone, and once it is off the list it stays so.
+    pub fn retained(&self) -> impl Iterator<Item = NodeId> {
+        (0..).zip(&self.entries).flat_map(|(slot, entry)| {
+            let has_expired = entry.state == State::Expired && entry.traits.retains();
+            let set = entry.retained << 1 | u8::from(has_expired);
+            let listed = (0..u8::BITS - set.leading_zeros()).filter(move |back| set >> back & 1 != 0);
+            listed.filter_map(move |back| {
+                Some(NodeId { slot: Slot(slot), generation: entry.generation.checked_sub(back)? })
+            })
+        })
+    }
+
+    /// Whether the member `node` will be on that list if it dies.
+    pub fn retains(&self, node: NodeId) -> bool {
+        self.entries
+            .get(usize::from(node.slot.0))
+            .is_some_and(|it| it.generation == node.generation && it.traits.retains())
+    }
+
+    /// Takes `node` off that list, if it is gone.
+    pub fn release(&mut self, node: NodeId) {
+        if let Some(entry) = self.entries.get_mut(usize::from(node.slot.0)) {
+            entry.retained &= !entry.bit_of(node.generation);
         }
     }
 
@@ -350,6 +414,7 @@ mod tests {
             changes,
             lingering: vec![node; ITEMS_MAX - CHANGES_MAX],
             bypasses: Vec::new(),
+            epoch: Epoch::MAX,
         };
         let roster = Roster { head, entries: vec![entry; SLOTS_MAX.into()] };
         assert_eq!(Roster::decode(&sectors(&roster, &roster), &superblock), Some(roster));
@@ -367,6 +432,35 @@ mod tests {
         let largest = Entry::new((1 << 28) - 1, State::Void, Traits::try_from(2047).unwrap());
         assert_eq!(postcard::from_bytes(&bytes(&largest)), Ok(largest));
         assert_eq!(bytes(&Entry::new(9, State::Void, Traits::default())), [9, 6]);
+        for generation in [(1 << 21) - 1, 1 << 21] {
+            let entry =
+                Entry::new(generation, State::Void, Traits::try_from(4095).unwrap()).retaining(u32::MAX);
+            assert_eq!(postcard::from_bytes(&bytes(&entry)), Ok(entry));
+        }
+    }
+
+    #[test]
+    fn a_node_is_retained_from_its_expiry_to_its_release_whoever_has_its_slot_meanwhile() {
+        let mut roster = Roster::empty(&superblock(), ReservationKey(1));
+        let (node, traits) =
+            (|generation| NodeId { slot: Slot(3), generation }, Traits::default().retaining(true));
+        let listed = |roster: &Roster| Vec::from_iter(roster.retained().map(|it| it.generation));
+        roster.admit(node(1), traits);
+        assert!(listed(&roster).is_empty());
+        roster.shift(node(1), &[State::Active], State::Expired);
+        roster.release(node(1));
+        assert_eq!(listed(&roster), [1]);
+        roster.remove(node(1));
+        roster.admit(node(2), traits);
+        // The third never joins, and the view has missed the end of the second.
+        roster.admit(node(4), traits);
+        assert_eq!(listed(&roster), [2, 1]);
+        roster.release(node(1));
+        roster.shift(node(4), &[State::Active], State::Leaving);
+        roster.remove(node(4));
+        assert_eq!(listed(&roster), [2]);
+        roster.admit(node(3 + RETAINED_MAX), traits);
+        assert!(listed(&roster).is_empty());
     }
 
     #[test]

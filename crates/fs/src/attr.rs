@@ -9,17 +9,18 @@ use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 use zerocopy::IntoBytes;
 
-use crate::data::{Consulted, Question};
+use crate::data::{Consulted, Cut, Inquiry};
 use crate::inode::txn::Edit;
 use crate::inode::{Provisional, Shared, now, told_attr};
-use crate::{Attr, Caller, Capability, Error, Fs, Growth, Permissions, Result, Root, SetAttr, WRITE, peers};
+use crate::intent::{self, Outcome};
+use crate::{Attr, Caller, Capability, Error, Fs, Growth, Handle, Permissions, Result, Root, SetAttr, WRITE};
 
 /// Asks a directory's owner, or a file's mapper, for its attributes.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Stat;
 
-impl Question for Stat {
-    const CHANNEL: Channel = peers::STAT;
+impl Inquiry for Stat {
+    const CHANNEL: Channel = Channel::Stat;
     const READS_ALL_NAMES: bool = true;
     /// The inode's fields.
     type Answer = bytes::Bytes;
@@ -73,6 +74,18 @@ impl Fs {
         })
     }
 
+    /// [`Fs::getattr`] under the shared lock, for a read or a seek through `handle`. `prepare` is as for [`Fs::read_for_cache`].
+    pub async fn getattr_for_cache(&self, handle: &Handle, prepare: impl AsyncFn(u64)) -> Result<Attr> {
+        crate::silent::restart_if_void(async || {
+            let locked = self.shared_for(handle).await?;
+            prepare(locked.size()).await;
+            self.expect_unfenced()?;
+            self.expect_not_void(locked.id)?;
+            Ok(self.attr(&locked))
+        })
+        .await
+    }
+
     /// [`Fs::stat`], but only a directory can come without its lock.
     pub(crate) async fn stat_and_lock(&self, file: FileId) -> Result<(Attr, Option<Shared>)> {
         if file.is_directory() {
@@ -117,7 +130,7 @@ impl Fs {
             },
         };
         // A directory that is busy with other nodes' changes is not kept locked while they become durable.
-        let is_busy = !self.journal.is_durable(locked.rests_on.get());
+        let is_busy = !self.journal.is_durable(self.needed_to_show(&locked));
         Ok((self.attr(&locked), (!is_busy).then_some(locked)))
     }
 
@@ -130,16 +143,33 @@ impl Fs {
     /// [`Fs::setattr`], for `caller`.
     #[allmend_env::boxed]
     pub async fn setattr_for(&self, file: FileId, change: SetAttr, caller: &dyn Caller) -> Result<Attr> {
+        let cut = Cut::of(self, file);
         let set = self.with_space(async |space| {
             let (locked, _access) = match change {
-                SetAttr { size: Some(size), .. } => (self.resizable(file, size, space).await?, None),
+                SetAttr { size: Some(size), .. } => (cut.lock(size, space).await?, None),
                 SetAttr { permissions: None, uid: None, gid: None, is_empty_chown: false, .. } => {
                     (self.exclusive(file).await?, None)
                 }
                 _ => self.exclusive_access(file).await?,
             };
             let old = locked.permissions(self).await?;
-            let change = change.as_allowed(&old, caller)?;
+            let change = match intent::inherited() {
+                None => change.as_allowed(&old, caller)?,
+                // The file has got its size, in a transaction of its own.
+                Some(Outcome::Written { .. }) => SetAttr { size: None, ..change.as_allowed(&old, caller)? },
+                Some(Outcome::Files(_)) => {
+                    // The other nodes may have yet to hear of it.
+                    let to_tell_of_owner = self.to_tell_of_new_owner(&locked, change).await?;
+                    let may_lose_sticky_bit = change.permissions.is_some();
+                    return Ok((
+                        self.attr(&locked),
+                        Growth::default(),
+                        Vec::new(),
+                        to_tell_of_owner,
+                        may_lose_sticky_bit,
+                    ));
+                }
+            };
             if change.size.is_some() && !change.is_through_handle && locked.may_be_running() {
                 Box::pin(self.expect_not_running(&locked)).await?;
             }
@@ -166,6 +196,7 @@ impl Fs {
             } else {
                 let mut edit = Edit::new(self, &locked, space);
                 edit.set_attributes(change).await?;
+                edit.decide(crate::Renamed::only(file));
                 if file.is_directory() {
                     Box::pin(edit.note_opening(self, &old)).await?;
                 }
@@ -173,7 +204,7 @@ impl Fs {
                 self.settle_permissions(&locked, &old).await?;
             }
             if has_new_user && !file.is_directory() {
-                self.spread_new_owner(&to_tell_of_owner, file);
+                self.spread_new_owner(file);
             }
             Ok((self.attr(&locked), growth, to_tell, to_tell_of_owner, loses_sticky_bit))
         });
@@ -188,7 +219,7 @@ impl Fs {
             self.kernel_cache().filter(|_| !to_tell_of_owner.is_empty() && change.size.is_none());
         let tell_own = OptionFuture::from(own_kernel.map(|kernel| kernel.given_away(attr)));
         Box::pin(join(tell_own, self.tell_of_new_owner(to_tell_of_owner, file))).await;
-        Box::pin(self.tell_of_shrinking(to_tell, file, attr.size)).await;
+        Box::pin(cut.tell(to_tell, attr.size)).await;
         growth.announce(self).await?;
         match self.getattr(file).await {
             // It has been deleted meanwhile. The change was made, and must not be tried again on its name's next file.

@@ -15,7 +15,7 @@ use std::rc::Rc;
 
 use allmend_cluster::{Standing, View};
 use allmend_env::{failpoint, spawn};
-use allmend_format::{Feature, FileId, NodeId};
+use allmend_format::{FileId, NodeId};
 use futures::FutureExt;
 use futures::future::join_all;
 
@@ -39,24 +39,16 @@ impl Fs {
     pub(crate) async fn tell_of_new_owner(&self, nodes: Vec<NodeId>, file: FileId) {
         let Some(fs) = self.this.upgrade().filter(|_| !nodes.is_empty()) else { return };
         let tell = spawn(async move {
-            let tell = |node| fs.ask::<()>(node, peers::CHOWN_NOTICE, &file);
+            let tell = |node| fs.ask(node, peers::CHOWN_NOTICE, &file);
             join_all(nodes.into_iter().map(tell)).await;
         });
         _ = self.await_telling(file, tell.map(|_| Ok(()))).await;
     }
 
-    /// Starts to tell all nodes but its `openers` that `file` has another user, if any can have seen it.
-    pub(crate) fn spread_new_owner(&self, openers: &[NodeId], file: FileId) {
-        if self.locks.is_unheard_of(Lock::File(file).key()) {
-            return;
-        }
-        if self.cluster.has_feature(Feature::Racks) {
-            return self.spread_new_users([file]);
-        }
-        for node in self.cluster.view().members.iter().map(|member| member.node) {
-            if node != self.cluster.me() && !openers.contains(&node) {
-                drop(self.cluster.call(node, peers::CHOWN_NOTICE, peers::encode(&file)));
-            }
+    /// Starts to tell all nodes that `file` has another user, if any can have seen it.
+    pub(crate) fn spread_new_owner(&self, file: FileId) {
+        if !self.locks.is_unheard_of(Lock::File(file).key()) {
+            self.spread_new_users([file]);
         }
     }
 
@@ -74,7 +66,7 @@ impl Fs {
                 };
                 tokio::select! {
                     biased;
-                    answer = fs.ask::<()>(node, peers::CHOWN_NOTICE, &dir) => answer.is_ok(),
+                    answer = fs.ask(node, peers::CHOWN_NOTICE, &dir) => answer.is_ok(),
                     _ = views.wait_for(has_no_lease) => false,
                 }
             };

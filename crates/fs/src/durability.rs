@@ -5,6 +5,7 @@ use allmend_journal::Lsn;
 
 use crate::Fs;
 use crate::error::Result;
+use crate::inode::Exclusive;
 
 /// The transactions up to one point.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,15 +20,36 @@ pub enum Unconfirmed {
     Writes,
 }
 
+/// Held by a write that keeps its file locked until it is durable. Nobody can have seen it, so it is not [`Unconfirmed`].
+pub(crate) struct Withheld<'a>(&'a Exclusive);
+
+impl<'a> Withheld<'a> {
+    /// Must come before the change. `None` if earlier writes, which may have been seen, are still buffered.
+    pub fn begin(locked: &'a Exclusive) -> Option<Self> {
+        (!locked.has_unwritten()).then(|| {
+            locked.last_shown.set(Some(locked.last_change.get()));
+            Self(locked)
+        })
+    }
+}
+
+impl Drop for Withheld<'_> {
+    fn drop(&mut self) {
+        self.0.last_shown.take();
+    }
+}
+
 impl Fs {
     /// What a reader of `file` may have seen here, and a crash would undo.
     pub fn unconfirmed(&self, file: FileId) -> Option<Unconfirmed> {
         let inodes = self.inodes.borrow();
         let inode = inodes.get(&file)?;
-        if inode.has_unwritten() {
-            return Some(Unconfirmed::Writes);
-        }
-        Some(Commit(inode.last_change.get())).filter(|it| !self.is_committed(*it)).map(Unconfirmed::Changes)
+        let last = match inode.last_shown.get() {
+            Some(last) => last,
+            None if inode.has_unwritten() => return Some(Unconfirmed::Writes),
+            None => inode.last_change.get(),
+        };
+        Some(Commit(last)).filter(|it| !self.is_committed(*it)).map(Unconfirmed::Changes)
     }
 
     /// Every transaction so far, unless they are all durable.

@@ -82,12 +82,17 @@ pub enum Error {
     /// See [`Caller::may_remove`](crate::Caller::may_remove) and [`WriteAt::EndAt`](crate::WriteAt::EndAt).
     #[error("what the caller found is elsewhere by now")]
     Displaced,
+    /// Nothing is written, since a silent node may have the file's pages. See [`Fs::outlast_silent_pages`](crate::Fs::outlast_silent_pages).
+    #[error("a silent node may have pages of the file")]
+    SilentPages,
     /// The call starts again, so no caller sees this.
     #[error("another node has taken a directory while the call waited for its other locks")]
     Contended,
     #[error("writes to the file could not be stored; the log of the node that made them says why")]
     WritesLost,
-    #[error("an earlier node had begun the change, and the volume does not show whether it was made")]
+    #[error(
+        "an earlier node had begun the change, and its receipt is no longer to be had or its bytes have been written over"
+    )]
     InDoubt,
     #[error("block {block} is corrupt: {damage}")]
     Corrupt { block: BlockAddr, damage: Damage },
@@ -148,6 +153,7 @@ impl Error {
             Self::TooManyLocks => libc::ENOLCK,
             Self::NoTrustee => libc::EBUSY,
             Self::Interrupted => libc::EINTR,
+            Self::SilentPages => libc::EAGAIN,
             Self::Stale | Self::Displaced | Self::LeaseVoid | Self::Contended => libc::ESTALE,
             Self::WritesLost
             | Self::InDoubt
@@ -202,6 +208,10 @@ pub enum VolumeError {
         "the volume is mounted by {0}, and no node answers; run this on a machine that can reach the nodes"
     )]
     OutOfReach(String),
+    #[error("{0}")]
+    Lun(String),
+    #[error("LUN {index} ({url}): {error}")]
+    OnLun { index: usize, url: String, error: Box<VolumeError> },
     #[error(transparent)]
     Growth(#[from] allmend_format::GrowthError),
     #[error(transparent)]

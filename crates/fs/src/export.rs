@@ -17,12 +17,13 @@
 //! names is then locked and loaded like any other. The generation is keyed too, so it cannot be worked out.
 
 use allmend_cluster::Standing;
-use allmend_format::{Block, BlockAddr, BlockKind, FileId, NodeId, Protocols, SLOTS_MAX, SealKey, Slot};
+use allmend_format::{Block, BlockAddr, BlockKind, FileId, NodeId, SLOTS_MAX, SealKey, Slot};
 use bytes::Bytes;
 use futures::future::join_all;
 use zerocopy::IntoBytes;
 
 use crate::volume::READS_MAX;
+use crate::volume::unless_gone;
 use crate::{Attr, Error, Fs, Result, peers};
 
 const BLOCK_BITS: u32 = 40;
@@ -50,13 +51,18 @@ impl FileHandles {
     /// How many node ids each file has.
     pub const ALIASES: u64 = 1 << (u64::BITS - BLOCK_BITS - 1);
 
+    /// For a mount of the directory `root`, on the volume that has this `key`.
+    pub fn new(key: SealKey, root: FileId) -> Self {
+        Self { key, root }
+    }
+
     /// The node id for this `alias` of `file`. Those after the first 4,096 give up the creator's slot.
     pub fn node_id(file: FileId, alias: u64) -> u64 {
         let id = Self::near_id(file, alias);
         if alias < NEAR_ALIASES || id & FAR != 0 { id } else { flip_far(id) }
     }
 
-    /// An earlier release has given these for all aliases.
+    /// Release 0.2.0 has given these for all aliases.
     fn near_id(file: FileId, alias: u64) -> u64 {
         let (slot, incarnation) = file.creator().map_or((0, 0), |it| (it.slot.0, it.generation));
         let first_tag = u64::from(incarnation.wrapping_mul(0x9E37_79B9) >> 16 << 1);
@@ -98,7 +104,7 @@ fn file_of(block: &Block) -> Option<FileId> {
 impl Fs {
     /// What makes the file handles of a mount that shows the directory `root`.
     pub fn file_handles(&self, root: FileId) -> FileHandles {
-        FileHandles { key: self.superblock.seal_key, root }
+        FileHandles::new(self.superblock.seal_key, root)
     }
 
     /// The file that now lives where `node_id` points, or [`Error::Stale`]. Only the generation can tell whether it
@@ -165,8 +171,8 @@ impl Fs {
             if node == self.cluster.me() {
                 return Ok(self.journaled_inode(addr));
             }
-            let answer = self.ask_since(Protocols::FILE_HANDLES, node, peers::JOURNALED_INODE, &addr.0).await;
-            let found: Option<Option<FileId>> = self.make_sure(node, answer).await?;
+            let answer = self.ask(node, peers::JOURNALED_INODE, &addr.0).await;
+            let found: Option<Option<FileId>> = unless_gone(answer)?;
             _ = self.cluster.views().wait_for(|view| view.standing(node) != Some(Standing::Expired)).await;
             Ok(found.flatten().filter(|file| file.block() == addr && self.is_plausible(*file)))
         };

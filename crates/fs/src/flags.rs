@@ -8,7 +8,7 @@ use allmend_format::{Feature, FileId};
 
 use crate::inode::txn::Edit;
 use crate::inode::{Shared, now};
-use crate::{Caller, Error, Fs, Result};
+use crate::{Caller, Error, Fs, Renamed, Result, intent};
 
 impl Fs {
     /// Gives `file` these `flags` and no others. False if the volume lacks the feature.
@@ -16,6 +16,8 @@ impl Fs {
     pub async fn set_flags_for(&self, file: FileId, flags: FileFlags, caller: &dyn Caller) -> Result<bool> {
         if !self.cluster.has_feature(Feature::FileFlags) {
             return Ok(flags.is_empty());
+        } else if intent::inherited().is_some() {
+            return Ok(true);
         }
         self.with_space(async |space| {
             let (locked, _access) = self.exclusive_access(file).await?;
@@ -25,6 +27,7 @@ impl Fs {
             let mut edit = Edit::new(self, &locked, space);
             edit.fields().set_file_flags(flags);
             edit.fields().changed = now();
+            edit.decide(Renamed::only(file));
             self.commit([edit]).await?;
             self.settle_permissions(&locked, &old).await.map(|()| true)
         })

@@ -18,7 +18,8 @@ use rustc_hash::FxBuildHasher;
 use zerocopy::IntoBytes;
 
 use crate::inode::{Exclusive, told_attr};
-use crate::{Attr, Fs, Lock, peers};
+use crate::volume::unless_gone;
+use crate::{Attr, Fs, Lock, Result, peers};
 
 /// How many directories are remembered, and how many other files.
 const REMEMBERED_MAX: usize = 16 << 10;
@@ -70,8 +71,8 @@ impl Fs {
         let fields = match known {
             Some(fields) => fields,
             None => {
-                // A node that is silent now may know, so its silence is not remembered.
-                let told = timeout(PATIENCE, self.ask_how_it_ended(file)).await.ok()?;
+                // A node that gives no answer now may know, so that is not remembered.
+                let told = timeout(PATIENCE, self.ask_how_it_ended(file)).await.ok()?.ok()?;
                 self.freed.table(file).insert(file, told.clone());
                 told
             }
@@ -79,31 +80,34 @@ impl Fs {
         told_attr(file, &fields?)
     }
 
-    async fn ask_how_it_ended(&self, file: FileId) -> Option<Bytes> {
+    async fn ask_how_it_ended(&self, file: FileId) -> Result<Option<Bytes>> {
         let ask_likely = async {
-            let last_writer = self.locks.last_writer(Lock::File(file).key()).await.ok()?;
+            let last_writer = self.locks.last_writer(Lock::File(file).key()).await?;
             self.ask_whether_freed(last_writer.or(file.creator()), file).await
         };
         match timeout(LIKELY_PATIENCE, ask_likely).await {
-            Ok(Some(fields)) => Some(fields),
+            Ok(Ok(Some(fields))) => Ok(Some(fields)),
             _ => self.ask_whether_freed(self.members(), file).await,
         }
     }
 
+    /// `None` only if each of `nodes` has said that it does not know, or has gone.
     async fn ask_whether_freed(
         &self,
         nodes: impl IntoIterator<Item = NodeId>,
         file: FileId,
-    ) -> Option<Bytes> {
+    ) -> Result<Option<Bytes>> {
         let others = nodes.into_iter().filter(|node| *node != self.cluster.me());
         let ask = |node| self.ask(node, peers::FREED, &file);
-        let mut answers = FuturesUnordered::from_iter(others.map(ask));
+        let (mut answers, mut outcome) = (FuturesUnordered::from_iter(others.map(ask)), Ok(None));
         while let Some(answer) = answers.next().await {
-            if let Ok(Some(fields)) = answer {
-                return Some(fields);
+            match unless_gone(answer).map(Option::flatten) {
+                Ok(None) => {}
+                Ok(fields) => return Ok(fields),
+                Err(error) => outcome = Err(error),
             }
         }
-        None
+        outcome
     }
 
     pub(crate) fn serve_freed_files(&self) {

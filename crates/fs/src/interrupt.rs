@@ -4,14 +4,13 @@
 //! instead, and gives up at the next point where the volume is as a crash could have left it: between two
 //! transactions. What it has done by then stays done, and it commits nothing more unless that is owed.
 
-use std::cell::{Cell, OnceCell};
-use std::rc::Rc;
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
 
 use allmend_env::{Instant, now};
 use tokio::sync::Notify;
 
-use crate::deed::{Log, Step};
-use crate::{Error, Result};
+use crate::{Error, Intent, Result};
 
 tokio::task_local! {
     static CURRENT: Interrupt;
@@ -29,17 +28,17 @@ struct State {
     /// When the call last changed something on this node.
     acted: Cell<Option<Instant>>,
     is_hurried: Cell<bool>,
-    log: OnceCell<Box<Log>>,
+    intent: RefCell<Weak<Intent>>,
     change: Notify,
 }
 
-pub(crate) fn begin_log(log: Log) {
-    _ = CURRENT.try_with(|call| call.0.log.set(Box::new(log)));
+pub(crate) fn set_intent(intent: &Rc<Intent>) {
+    _ = CURRENT.try_with(|call| call.0.intent.replace(Rc::downgrade(intent)));
 }
 
-/// `None` unless the running call keeps its deeds.
-pub(crate) fn with_log<T>(work: impl FnOnce(&Log) -> T) -> Option<T> {
-    CURRENT.try_with(|call| call.0.log.get().map(|log| work(log))).ok()?
+/// `None` unless the running call keeps notes for a successor.
+pub(crate) fn intent() -> Option<Rc<Intent>> {
+    CURRENT.try_with(|call| call.0.intent.borrow().upgrade()).ok()?
 }
 
 impl Interrupt {
@@ -126,10 +125,9 @@ pub(crate) fn check() -> Result<()> {
     }
 }
 
-/// [`check`], for a `step` that is taken in this very turn.
-pub(crate) fn act<'a>(step: impl FnOnce() -> Option<Step<'a>>) -> Result<()> {
+/// [`check`], for a step that is taken in this very turn.
+pub(crate) fn act() -> Result<()> {
     check()?;
-    with_log(|log| step().map(|step| log.note(step))).flatten().transpose()?;
     _ = CURRENT.try_with(|call| call.0.acted.set(Some(now())));
     Ok(())
 }

@@ -18,14 +18,24 @@ pub trait KernelCache {
     /// The [remembered permissions](crate::Fs::remembered_permissions) of `dir` are about to be false, and so may be its name.
     fn access_ends(&self, _dir: FileId) {}
 
+    /// Whether it has `file` open, and may have less than the `size` that this node has given it. [`Self::extended`] then raises that.
+    fn lacks_size(&self, _file: FileId, _size: u64) -> bool {
+        false
+    }
+
     /// Another node has extended `file`, which is open here, to `size`.
     fn extended(&self, _file: FileId, _size: u64) -> LocalBoxFuture<'static, ()> {
         Box::pin(async {})
     }
 
-    /// Another node has moved a directory to `place`. Says soon whether that node has waited enough for this to follow.
+    /// Another node has moved a directory to `place`. Ready once the kernel has followed, or false if that node should ask again.
     fn moved(&self, _place: crate::Place) -> LocalBoxFuture<'static, bool> {
         Box::pin(async { true })
+    }
+
+    /// Another node has renamed a file that may be running. Ready once the kernel shows the new path for it.
+    fn renamed(&self, _rename: crate::FileRename) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
     }
 
     /// A node that had set out to move `dir` has gone without a word.
@@ -34,8 +44,14 @@ pub trait KernelCache {
     /// From now on this node is told when `dir` moves or gets another owner. It may have missed such news so far.
     fn catch_up_on(&self, _dir: FileId) {}
 
+    /// Another node is about to shorten `file`. Ready once no write of it is under way here, and none begins until that `is_over`.
+    fn shrinking(&self, _file: FileId, _is_over: LocalBoxFuture<'static, ()>) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
     /// Another node has shortened `file`, which is open here, to `size`. It may have grown again since.
-    fn shrunk(&self, _file: FileId, _size: u64) -> LocalBoxFuture<'static, ()> {
+    /// That node waits for this, with its own kernel's size of the file locked.
+    fn shrunk(&self, _fs: Rc<crate::Fs>, _file: FileId, _size: u64) -> LocalBoxFuture<'static, ()> {
         Box::pin(async {})
     }
 
@@ -85,6 +101,11 @@ pub trait KernelCache {
     /// Waits until the handles that programs have closed so far are dropped, if that can lag behind.
     fn closes_heard(&self) -> LocalBoxFuture<'static, ()> {
         Box::pin(async {})
+    }
+
+    /// The same for the handles of `file` that programs have left at their end, and that a read-ahead still keeps.
+    fn ends_heard(&self, _file: FileId) -> LocalBoxFuture<'static, ()> {
+        self.closes_heard()
     }
 
     /// The same for a handle with locks on `file` whose last holder was a mapping, and whose read-ahead still keeps it.

@@ -37,11 +37,21 @@ pub enum Lock {
     Trash,
     /// The turn to adopt ledgers, on a volume that has a trash (see `trash::filing`). Who waits for it holds no other.
     Adoption,
+    /// The turn to make a rename that other kernels must follow (see `names::moves`). Who waits for it holds no other.
+    Moving,
+    /// Nothing. A node pins it while it is a trustee, or a successor that is not yet present in its directories (see `names::upgrades`).
+    Upgrades,
+    /// The turn to take a snapshot, or to clear up after a node that died in that. Who waits for it holds no other.
+    Snapshots,
     /// Nothing. A node pins it while its kernel has the directory with this inode (see `names::moves`), or has the
     /// program with it open for writing (see `data::running`).
     Presence(BlockAddr),
     /// Nothing. A node with many pages pins it while programs can reach those of the file with this inode (see `silent`).
     Pages(BlockAddr),
+    /// Nothing. A node pins it while it may have a write lock in the file with this inode (see `advisory::retained`).
+    WriteLocks(BlockAddr),
+    /// Nothing. A node pins it while its programs may be following the growth of the file with this inode (see `data::tails`).
+    Tails(BlockAddr),
 }
 
 impl fmt::Display for Lock {
@@ -55,10 +65,15 @@ impl fmt::Display for Lock {
             Self::Relabelling => write!(f, "counting the files of a quota"),
             Self::Trash => write!(f, "emptying the trash"),
             Self::Adoption => write!(f, "taking over what dead nodes have left"),
+            Self::Moving => write!(f, "the turn to rename a directory or an open file"),
+            Self::Upgrades => write!(f, "the list of nodes that take part in an upgrade"),
+            Self::Snapshots => write!(f, "taking a snapshot"),
             Self::Growth => write!(f, "growing the volume"),
             Self::Unmapping => write!(f, "giving space back to the disk"),
             Self::Presence(inode) => write!(f, "the list of nodes that are present in inode {inode}"),
             Self::Pages(inode) => write!(f, "the list of nodes that have pages of inode {inode}"),
+            Self::WriteLocks(inode) => write!(f, "the list of nodes that have write locks in inode {inode}"),
+            Self::Tails(inode) => write!(f, "the list of nodes that follow the growth of inode {inode}"),
             Self::Shortage => write!(f, "the last free space"),
             Self::Group(group) => write!(f, "allocation group {}", group.0),
         }
@@ -74,6 +89,7 @@ impl Lock {
             Self::Group(group) => Some(group.into()),
             Self::Access(_) | Self::Growth | Self::Shortage | Self::Advisory(_) | Self::Unmapping => None,
             Self::Relabelling | Self::Trash | Self::Adoption | Self::Presence(_) | Self::Pages(_) => None,
+            Self::WriteLocks(_) | Self::Tails(_) | Self::Moving | Self::Upgrades | Self::Snapshots => None,
         }
     }
 
@@ -95,8 +111,13 @@ impl Lock {
             10 => Self::Presence(BlockAddr(key.id)),
             20 => Self::Pages(BlockAddr(key.id)),
             23 => Self::Relabelling,
+            25 => Self::WriteLocks(BlockAddr(key.id)),
+            27 => Self::Tails(BlockAddr(key.id)),
             36 => Self::Trash,
             37 => Self::Adoption,
+            52 => Self::Moving,
+            53 => Self::Upgrades,
+            70 => Self::Snapshots,
             _ => return None,
         })
     }
@@ -121,10 +142,15 @@ impl Lock {
             Self::Relabelling => plain(23, 0),
             Self::Trash => plain(36, 0),
             Self::Adoption => plain(37, 0),
+            Self::Moving => plain(52, 0),
+            Self::Upgrades => plain(53, 0),
+            Self::Snapshots => plain(70, 0),
             Self::Growth => plain(8, 0),
             Self::Unmapping => plain(9, 0),
             Self::Presence(inode) => plain(10, inode.0),
             Self::Pages(inode) => plain(20, inode.0),
+            Self::WriteLocks(inode) => plain(25, inode.0),
+            Self::Tails(inode) => plain(27, inode.0),
         }
     }
 }

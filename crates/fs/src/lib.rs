@@ -13,7 +13,7 @@
 //! | `Volume` | `volume` | verified reads, questions to other nodes, turns for background work |
 //! | `Allocator` | `space` | free space and orphans, and the allowances of `quota` |
 //! | `InodeCache` | `inode` | locked inodes, their trees, and transactions |
-//! | [`Fs`] | `blocks`, `data`, `names`, `advisory`, `trash`, `admin` | the calls |
+//! | [`Fs`] | `blocks`, `data`, `names`, `advisory`, `trash`, `snapshots`, `admin` | the calls |
 //!
 //! A call whose name ends in `_for` checks the rights of its [`Caller`]. The others act as root.
 //!
@@ -28,8 +28,8 @@ mod attr;
 mod blocks;
 mod chown_notice;
 mod data;
-mod deed;
 mod durability;
+mod enlist;
 mod error;
 mod export;
 mod flags;
@@ -37,6 +37,7 @@ mod freed;
 mod handoff;
 mod held;
 mod inode;
+mod intent;
 mod interrupt;
 mod kernel_cache;
 mod keys;
@@ -50,6 +51,7 @@ mod permissions;
 mod quota;
 mod replay;
 mod silent;
+mod snapshots;
 mod space;
 mod stats;
 mod sweep;
@@ -61,7 +63,7 @@ mod xattr;
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
-use allmend_cluster::{Channel, Cluster};
+use allmend_cluster::Cluster;
 use allmend_format::NodeId;
 use allmend_locks::Locks;
 use rustc_hash::FxHashMap;
@@ -73,25 +75,34 @@ pub use admin::{
     FileAtRest, GroupAtRest, LimitChange, NewLimit, PolicyChange, QuotaReport, Statfs, order_features,
     order_growth,
 };
-pub use advisory::{Bequest, Claim, LOCKS_PER_USER_MAX, Locker, TRUST_TIME};
+pub use admin::{Move, Newcomer, locate_luns, move_lun, order_lun, prepare_lun};
+pub use advisory::{
+    Bequest, Claim, EXTENDER_WAIT_MAX, LOCKS_PER_USER_MAX, LockObserver, LockedFile, Locker, TRUST_TIME,
+};
 pub use allmend_format::inode::{FileFlags, FileKind, Time};
 pub use allmend_format::{FileId, Plan};
-pub use allmend_locks::Mode;
+pub use allmend_journal::Ticket;
+pub use allmend_locks::{Mode, Pin};
 pub use data::{CachedReader, Filled, Growth, Handle, Presence, joined};
-pub use deed::keep_deeds;
 pub use durability::{Commit, Unconfirmed};
 pub use error::{Error, Lack, Result, VolumeError};
 pub use export::FileHandles;
+pub use intent::Intent;
 pub use interrupt::Interrupt;
 pub use kernel_cache::{KernelCache, Recall};
 pub use keys::Lock;
-pub use mkfs::{find_occupant, mkfs, mkfs_for, read_either_place, read_superblock, refuse_silent_nodes};
+pub use mkfs::{
+    find_occupant, mkfs, mkfs_for, mkfs_on, read_either_place, read_superblock, refuse_silent_nodes,
+};
 pub use mount::Config;
-pub use names::{Bookmark, LINKS_MAX, NewName, Place};
+pub use names::{Bookmark, FileRename, LINKS_MAX, NewName, Place, Turn};
 pub use permissions::{
     ANY_GROUP, Caller, Capability, EXECUTE, Permissions, READ, Root, TO_APPEND, User, WRITE,
 };
-pub use silent::PagesPin;
+pub use silent::ListPin;
+pub use snapshots::{
+    DeadlistPlace, Inventory, SNAPSHOTS_DIRECTORY, Snapshot, SnapshotError, SnapshotFile, SnapshotList,
+};
 pub use space::Reprieve;
 pub use space::Unmapping;
 pub use space::read_usage;
@@ -105,9 +116,14 @@ pub use types::*;
 pub struct Fs {
     this: Weak<Fs>,
     cache: inode::InodeCache,
+    store: Rc<blocks::BlockStore>,
     life: mount::Life,
     /// See [`Fs::files_untold`].
     untold: RefCell<Vec<Weak<FileId>>>,
+    /// See [`Fs::is_telling_of_shrinking`].
+    shrinking: RefCell<Vec<Weak<FileId>>>,
+    catching_up: data::CatchingUp,
+    cut_warnings: data::Warnings,
 
     open_files: RefCell<FxHashMap<FileId, Weak<data::OpenFile>>>,
     buffered: data::Buffered,
@@ -118,11 +134,12 @@ pub struct Fs {
     freed: freed::Freed,
     held: held::Held,
     trash: trash::Trash,
+    snapshots: snapshots::Snapshots,
     new_users: new_users::NewUsers,
     arrivals: data::Arrivals,
-    gathered: blocks::Gathered,
     unregistered: data::Unregistered,
-    pageless: silent::Pageless,
+    pageless: silent::Unlisted,
+    untailed: silent::Unlisted,
 }
 
 impl std::ops::Deref for Fs {
@@ -137,6 +154,11 @@ impl Fs {
     /// The root directory.
     pub fn root(&self) -> FileId {
         self.superblock.root()
+    }
+
+    /// See [`allmend_journal::Journal::on_commit`].
+    pub fn on_commit(&self, tell: impl Fn(Ticket) + 'static) {
+        self.journal.on_commit(tell);
     }
 
     /// This node's membership.
@@ -154,13 +176,13 @@ impl Fs {
         self.kernel.replace(Some(kernel));
     }
 
-    /// Has `answer` answer every question on `channel`.
+    /// Has `answer` answer every such `question`.
     fn serve<Q: DeserializeOwned + 'static, A: Serialize>(
         &self,
-        channel: Channel,
+        question: peers::Question<Q, A>,
         answer: impl AsyncFn(Rc<Fs>, NodeId, Q) -> A + Copy + 'static,
     ) {
-        self.serve_from(self.this.clone(), channel, answer);
+        self.serve_from(self.this.clone(), question, answer);
     }
 
     /// An owning reference, for a task that outlives the call which starts it.

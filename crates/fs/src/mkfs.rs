@@ -1,14 +1,18 @@
 //! Making a volume. The superblock is written last, so a disk holds a whole volume or none.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use allmend_cluster::{Exclusive, READ_PATIENCE, read_around_errors, read_steadily};
 use allmend_device::Disk;
 use allmend_env as env;
 use allmend_format::inode::FileKind;
+use allmend_format::luns::{Label, LunTable, Role};
 use allmend_format::{BLOCK_BYTES, Block, BlockKind, GroupId, Plan, SECTOR_BYTES, SealKey, Slot, Superblock};
+use allmend_luns::{Connect, Luns, describe, first_of, read_label, write_table};
 use bytes::Bytes;
 
+use crate::enlist::{Prospect, add_sentinel};
 use crate::inode::now;
 use crate::{VolumeError, occupant};
 
@@ -18,6 +22,9 @@ const WRITE_BLOCKS_MAX: usize = 256;
 #[allmend_env::boxed]
 pub async fn read_superblock(disk: &Disk) -> Result<Superblock, VolumeError> {
     let superblock = read_either_place(disk).await?;
+    if let Some(luns) = Luns::of(disk) {
+        luns.follow(&superblock).await?;
+    }
     let fits = || superblock.blocks <= disk.capacity_bytes() / BLOCK_BYTES as u64;
     if !fits() {
         disk.refresh_capacity().await?;
@@ -70,43 +77,102 @@ pub async fn mkfs_for(
     owner: (u32, u32),
 ) -> Result<Superblock, VolumeError> {
     allmend_cluster::check_can_fence(disk).await?;
-    let superblock = Superblock::plan(disk.capacity_bytes(), plan, env::random)?;
-    let is_still_blank = async || match find_old(disk, &superblock, force).await {
-        Ok(Some(_)) => Err(VolumeError::Overtaken),
-        found => found.map(drop),
-    };
-    match find_old(disk, &superblock, force).await? {
-        Some(_) if !force => return Err(VolumeError::Overtaken),
-        Some(old) => {
-            // It is dropped and not released, so its key stays, and becomes the new volume's sentinel.
-            let hold = Exclusive::take_and_mend(disk, &old).await?;
-            if let Err(error) = allmend_cluster::prove_can_fence(disk).await {
-                hold.release().await?;
-                return Err(error.into());
-            }
-        }
-        None => allmend_cluster::take_blank_disk(disk, &superblock, is_still_blank).await?,
-    }
-    let sentinel = allmend_cluster::format_disk(disk, &superblock).await?;
-    disk.write(0, vec![0; BLOCK_BYTES].into()).await?;
-    match disk.write(Superblock::STAND_IN_OFFSET, vec![0; SECTOR_BYTES].into()).await {
-        Err(allmend_device::Error::Medium(_)) => {}
-        blanked => blanked?,
-    }
-    allmend_journal::format_disk(disk, &superblock).await?;
-
-    format_tables(disk, &superblock, Slot(0), GroupId(0)).await?;
-    disk.write(superblock.root().block().offset(), root(&superblock, owner).sealed(superblock.seal_key))
-        .await?;
-    write_superblock(disk, &superblock).await?;
+    let first =
+        Prospect { disk: disk.clone(), layout: Superblock::plan(disk.capacity_bytes(), plan, env::random)? };
+    // The session's key becomes the new volume's sentinel.
+    first.take(force).await?;
+    let sentinel = first.wipe().await?;
+    format(disk, &first.layout, owner).await?;
     disk.spread_sentinel(sentinel.0).await?;
     disk.anchor_reservation(sentinel.0).await?;
+    Ok(first.layout)
+}
+
+/// Like [`mkfs_for`], on the LUNs at `urls`, which are at least two. Nothing is written unless all of them can be taken.
+/// Nodes that are silent on one are taken for dead only with `assume_dead`.
+#[allmend_env::boxed]
+pub async fn mkfs_on(
+    connect: Connect,
+    urls: &[String],
+    plan: Plan,
+    (force, assume_dead): (bool, bool),
+    owner: (u32, u32),
+) -> Result<Superblock, VolumeError> {
+    let on = |index: usize| {
+        move |error| VolumeError::OnLun { index, url: urls[index].clone(), error: Box::new(error) }
+    };
+    let mut prospects = Vec::<Prospect>::new();
+    for (index, url) in urls.iter().enumerate() {
+        let check = async {
+            let prospect = Prospect::new(connect(index, url.clone()).await?)?;
+            let is_same = |other: &Prospect| {
+                other.disk.url() == *url
+                    || other.disk.names().first().is_some_and(|it| prospect.disk.names().contains(it))
+            };
+            if let Some(other) = prospects.iter().position(is_same) {
+                return Err(VolumeError::Lun(format!("it is the same as LUN {other}")));
+            }
+            prospect.check(force, assume_dead).await.map(|()| prospect)
+        };
+        prospects.push(check.await.map_err(on(index))?);
+    }
+    let disks = Vec::from_iter(prospects.iter().map(|prospect| prospect.disk.clone()));
+    let sizes = Vec::from_iter(disks.iter().map(|disk| disk.capacity_bytes()));
+    let (superblock, table) =
+        LunTable::plan(disks.iter().map(describe).collect(), &sizes, plan, env::random)?;
+    prospects[0].layout = superblock.clone();
+    let mut holds = Vec::new();
+    for (index, prospect) in prospects.iter().enumerate() {
+        match prospect.take(force).await {
+            Ok(hold) => holds.extend(hold),
+            Err(error) => {
+                futures::future::join_all(holds.into_iter().map(Exclusive::release)).await;
+                return Err(on(index)(error));
+            }
+        }
+    }
+    drop(holds);
+
+    let sentinel = prospects[0].wipe().await?;
+    for (index, prospect) in prospects.iter().enumerate().skip(1) {
+        let label = Label { volume: superblock.volume, index: index as u16, role: Role::Member };
+        prospect.wipe_and_label(label).await.map_err(on(index))?;
+        add_sentinel(&prospect.disk, &connect(index, urls[index].clone()).await?, sentinel).await?;
+    }
+    let luns = Luns::assemble(&superblock, &table, &disks);
+    for place in 0..2 {
+        write_table(&disks[0], &superblock, place, &table).await?;
+    }
+    luns.level().await?;
+    format(&luns.disk(), &superblock, owner).await?;
+    for further in &disks[1..] {
+        further.unregister().await?;
+    }
+    disks[0].spread_sentinel(sentinel.0).await?;
+    disks[0].anchor_reservation(sentinel.0).await?;
     Ok(superblock)
+}
+
+/// Writes all of a new volume that is not the cluster's, and last the superblock.
+async fn format(disk: &Disk, superblock: &Superblock, owner: (u32, u32)) -> Result<(), VolumeError> {
+    allmend_journal::format_disk(disk, superblock).await?;
+    format_tables(disk, superblock, Slot(0), GroupId(0)).await?;
+    disk.write(superblock.root().block().offset(), root(superblock, owner).sealed(superblock.seal_key))
+        .await?;
+    write_superblock(disk, superblock).await
 }
 
 /// See [`allmend_cluster::check_all_have_ended`]. The disk may hold anything.
 #[allmend_env::boxed]
 pub async fn refuse_silent_nodes(disk: &Disk) -> Result<(), VolumeError> {
+    // A further LUN does not say who its nodes are. One key is the sentinel.
+    if let Some(label) = read_label(disk).await?.filter(|label| label.role == Role::Member)
+        && BTreeSet::from_iter(disk.read_keys().await?).len() > 1
+    {
+        return Err(VolumeError::Lun(format!(
+            "the disk is {label}, and nodes are registered there; unmount them, or give --assume-dead if they are dead"
+        )));
+    }
     let superblock = read_either_place(disk).await.ok();
     let planned = || Superblock::plan(disk.capacity_bytes(), Plan::default(), env::random).ok();
     let Some(layout) = superblock.clone().or_else(planned) else { return Ok(()) };
@@ -122,7 +188,11 @@ pub async fn find_occupant(disk: &Disk) -> Result<Option<&'static str>, VolumeEr
 }
 
 /// The superblock in sector 0, if there is one. Without `force`, it fails if the disk holds anything that is known.
-async fn find_old(disk: &Disk, layout: &Superblock, force: bool) -> Result<Option<Superblock>, VolumeError> {
+pub(crate) async fn find_old(
+    disk: &Disk,
+    layout: &Superblock,
+    force: bool,
+) -> Result<Option<Superblock>, VolumeError> {
     if !force && let Some(occupant) = occupant::find(disk, layout).await? {
         return Err(VolumeError::Occupied(occupant));
     }
@@ -171,7 +241,7 @@ async fn write_run(
 
 /// Writes the copy first, so that it is never the older of the two.
 pub(crate) async fn write_superblock(disk: &Disk, superblock: &Superblock) -> Result<(), VolumeError> {
-    disk.write(superblock.copy_addr().offset(), superblock.encode()).await?;
+    first_of(disk).write(superblock.copy_offset_on_first_lun(), superblock.encode()).await?;
     env::failpoint("fs.superblock.after_copy").await;
     for (offset, bytes) in superblock.writes() {
         disk.write(offset, bytes).await?;

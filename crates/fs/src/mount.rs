@@ -12,6 +12,7 @@ use allmend_journal::Journal;
 use allmend_locks::{Guard, Locks, Mode};
 use futures::FutureExt;
 
+use crate::blocks::BlockStore;
 use crate::data::Buffered;
 use crate::inode::{INODE_BYTES, InodeCache};
 use crate::replay::replayer;
@@ -72,7 +73,11 @@ impl Fs {
         let mounted = Rc::new(RefCell::new(Weak::new()));
         let replay = replayer(disk.clone(), mounted.clone());
         let rejoins = config.cluster.rejoins;
-        let joining = allmend_cluster::Config { needs_ledger: true, ..config.cluster };
+        let joining = allmend_cluster::Config {
+            needs_ledger: true,
+            is_successor: config.is_successor,
+            ..config.cluster
+        };
         let cluster = Cluster::join(disk.clone(), superblock, joining, replay).await?;
         // The volume may have grown meanwhile. From now on this node is in the view, and is told.
         let superblock = read_durable(&disk).await.inspect_err(|error| cluster.stop(error))?;
@@ -134,13 +139,18 @@ impl Fs {
     ) -> Self {
         let locks = allmend_locks::Config { cached_max: (cache_bytes / 4 * 3 / INODE_BYTES).max(16) };
         let locks = Locks::start(cluster.clone(), locks, this.clone());
-        let volume = Volume::new(superblock, disk, cluster, journal, locks, cache_bytes / 16 * 3);
+        let volume = Rc::new(Volume::new(superblock, disk, cluster, journal, locks, cache_bytes / 16 * 3));
         Self {
             this: this.clone(),
+            store: BlockStore::new(volume.clone()),
             cache: InodeCache::new(Allocator::new(volume, this.clone()), this.clone(), cache_bytes),
             life: Life::default(),
             untold: RefCell::default(),
+            shrinking: RefCell::default(),
+            catching_up: Default::default(),
+            cut_warnings: RefCell::default(),
             pageless: Default::default(),
+            untailed: Default::default(),
             open_files: RefCell::default(),
             buffered: Buffered::new(stride_bytes),
             directories: Default::default(),
@@ -149,9 +159,9 @@ impl Fs {
             freed: Default::default(),
             held: Default::default(),
             trash: Default::default(),
+            snapshots: Default::default(),
             new_users: Default::default(),
             arrivals: Default::default(),
-            gathered: Default::default(),
             unregistered: Default::default(),
         }
     }
@@ -160,32 +170,39 @@ impl Fs {
     async fn start(self: &Rc<Self>, unmapping: Unmapping) -> Result<()> {
         self.follow_superblock();
         self.serve_growth();
+        self.serve_luns();
         self.serve_features();
         self.serve_totals();
         self.serve_directories();
         self.serve_advisory_locks();
         self.serve_extensions();
+        self.serve_sizes();
+        self.serve_cuts();
         self.serve_new_owners();
         self.serve_new_users();
         self.serve_writers_of_programs();
         self.serve_lost_copies();
         self.serve_moves();
+        self.serve_renames_of_open_files();
         self.serve_freed_files();
         self.serve_held_files();
         self.serve_file_handles();
         let guard = self.take_lock(Lock::Ledger(self.cluster.me().slot).key(), Mode::Exclusive).await?;
         self.life.ledger_guard.replace(Some(guard));
+        self.open_snapshots().await?;
         self.open_quotas().await?;
         self.open_ledger().await?;
         self.serve_reclaims();
         self.serve_trash();
         if self.disk.raw().capabilities().await.map_or(true, |it| it.unmap) {
+            self.allocator().hear_of_full_disk();
             let tasks = [
                 env::spawn(self.allocator().share_reserves()),
                 env::spawn(self.allocator().unmap_free_space(unmapping)),
             ];
             self.life.tasks.borrow_mut().extend(tasks);
         }
+        self.cluster.refuse_unserved();
         self.life.tasks.borrow_mut().extend([
             env::spawn(self.allocator().tend_pool()),
             env::spawn(self.allocator().tend_quarantine()),
@@ -201,6 +218,7 @@ impl Fs {
             env::spawn(self.clone().tend_quotas()),
             env::spawn(self.clone().file_notes()),
             env::spawn(self.clone().tend_trash()),
+            env::spawn(self.clone().tend_snapshots()),
             env::spawn(self.clone().catch_up_on_extensions()),
         ]);
         Ok(())
@@ -214,6 +232,7 @@ impl Fs {
         let unmount = async {
             self.outlast_trusts().await;
             self.all_unmapped().await;
+            Box::pin(self.file_fresh_notes()).await;
             self.turns.begin_leaving();
             let synced = self.sync().await;
             self.turns.outlast_background().await;

@@ -14,7 +14,7 @@ use futures::future::join_all;
 use tokio::sync::Notify;
 
 use crate::Fs;
-use crate::peers::{NEW_USERS, SPREAD, encode};
+use crate::peers::{NEW_USERS, SPREAD};
 
 const PAUSE: Duration = Duration::from_millis(50);
 
@@ -27,7 +27,6 @@ pub(crate) struct NewUsers {
 }
 
 impl Fs {
-    /// Every member must speak protocol 10.
     pub(crate) fn spread_new_users(&self, files: impl IntoIterator<Item = FileId>) {
         self.new_users.files.borrow_mut().extend(files);
         if !self.new_users.is_sending.replace(true) {
@@ -44,14 +43,11 @@ impl Fs {
             let is_passed_on = tokio::select! {
                 biased;
                 _ = self.cluster.stopped() => return,
-                answer = async { self.ask::<()>(first?, SPREAD, &files).await.ok() } => answer.is_some(),
+                answer = async { self.ask(first?, SPREAD, &files).await.ok() } => answer.is_some(),
                 _ = views.wait_for(|view| view.active().next() != first) => false,
             };
             if !is_passed_on {
-                let news = encode(&files);
-                self.members()
-                    .into_iter()
-                    .for_each(|node| drop(self.cluster.call(node, NEW_USERS, news.clone())));
+                self.members().into_iter().for_each(|node| self.notify(node, NEW_USERS, &files));
             }
             if self.new_users.files.borrow().is_empty() {
                 self.new_users.sent.notify_waiters();

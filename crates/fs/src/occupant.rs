@@ -35,6 +35,9 @@ const MARKED_BYTES: usize = 1024 * KIB + BLOCK_BYTES;
 pub async fn find(disk: &Disk, layout: &Superblock) -> Result<Option<&'static str>, allmend_device::Error> {
     let start = disk.read(0, MARKED_BYTES).await?;
     let is_ours = |block: &[u8]| Superblock::decode(block) != Err(SuperblockError::NotAllmend);
+    if allmend_luns::read_label(disk).await?.is_some() {
+        return Ok(Some("a LUN of an Allmend volume"));
+    }
     if is_ours(&start) {
         return Ok(Some("an Allmend volume"));
     }

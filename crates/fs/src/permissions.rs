@@ -45,6 +45,22 @@ pub trait Caller {
     fn may_remove(&self, _victim: Option<FileId>) -> bool {
         true
     }
+
+    /// Whether the call has the [`Turn`](crate::Turn), or needs none. If not, a rename that turns out to move a directory which
+    /// other kernels may have, or a file that they have open, fails with [`Error::Displaced`].
+    fn has_turn(&self) -> bool {
+        true
+    }
+
+    /// Whether reads of a file wait while it writes there. The write then fails with [`Error::SilentPages`] instead of waiting.
+    fn holds_up_reads(&self) -> bool {
+        false
+    }
+
+    /// Whether its write must be durable before any other call of this node sees it.
+    fn withholds_write(&self) -> bool {
+        false
+    }
 }
 
 /// The capabilities that bear on files, numbered as in Linux.
@@ -113,7 +129,7 @@ pub struct Permissions {
     pub flags: FileFlags,
 }
 
-/// [`Permissions`] between nodes. The flags lie above the mode, so a file that has none is sent as older nodes expect.
+/// [`Permissions`] between nodes. The flags lie above the mode.
 type Sent = (u32, u32, u32, Option<Bytes>);
 
 impl From<Permissions> for Sent {

@@ -7,7 +7,8 @@
 //!
 //! Many pages take longer to drop than their node takes to recover. Such a node pins [`Lock::Pages`] for each of those
 //! files, and the view lists it as *lingering* once it is dead. Until that ends, the contents of the files that it had
-//! pinned stay as they are. Nothing else waits for it.
+//! pinned stay as they are. Nothing else waits for it. The same holds while a node is retained, for the files that it has
+//! pinned as `tails`.
 
 use std::cell::RefCell;
 
@@ -19,37 +20,49 @@ use rustc_hash::FxHashSet;
 use crate::inode::Exclusive;
 use crate::{Error, Fs, Lock, Result};
 
-/// Tells other nodes, should this one die, that its kernel may show pages of a file.
-pub struct PagesPin {
+/// Tells other nodes, should this one die, what it had to do with a file.
+pub struct ListPin {
     pin: Pin,
     locks: Locks,
 }
 
-impl Drop for PagesPin {
+impl Drop for ListPin {
     fn drop(&mut self) {
         // To the keepers a cached lock is as good as a pin.
         self.locks.forget(self.pin.key());
     }
 }
 
-/// The files of which some lingering nodes are known to have no pages. The dead get no more, so that stays true.
+/// The files for which some dead nodes are known to have no [`ListPin`] of one kind. The dead get no more, so that stays true.
 #[derive(Default)]
-pub(crate) struct Pageless(RefCell<(Vec<NodeId>, FxHashSet<FileId>)>);
+pub(crate) struct Unlisted(RefCell<(Vec<NodeId>, FxHashSet<FileId>)>);
 
-impl Pageless {
-    fn covers(&self, file: FileId, lingering: &[NodeId]) -> bool {
+impl Unlisted {
+    pub fn covers(&self, file: FileId, dead: &[NodeId]) -> bool {
         let (nodes, files) = &*self.0.borrow();
-        lingering.iter().all(|node| nodes.contains(node)) && files.contains(&file)
+        dead.iter().all(|node| nodes.contains(node)) && files.contains(&file)
     }
 
-    fn add(&self, file: FileId, lingering: &[NodeId]) {
+    pub fn add(&self, file: FileId, dead: &[NodeId]) {
         let (nodes, files) = &mut *self.0.borrow_mut();
-        if !lingering.iter().all(|node| nodes.contains(node)) {
+        if !dead.iter().all(|node| nodes.contains(node)) {
             *files = FxHashSet::default();
         }
-        lingering.clone_into(nodes);
+        dead.clone_into(nodes);
         files.insert(file);
     }
+}
+
+/// What a change of contents does about the pages of silent nodes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum IfSilent {
+    /// It waits, and holds nothing meanwhile.
+    Wait,
+    /// It fails with [`Error::SilentPages`].
+    Fail,
+    /// It is the write-back of a mapped page, and waits for no successor, which may need the lock that waits for this. The page's
+    /// fill has waited, if that node's kernel had any pages.
+    WaitUnlessRetained,
 }
 
 /// Runs `read` until it ends with its locks intact. It must take them itself, and change nothing.
@@ -63,28 +76,45 @@ pub(crate) async fn restart_if_void<T>(mut read: impl AsyncFnMut() -> Result<T>)
 }
 
 impl Fs {
-    /// Locks `file` for a change of its bytes or its size. While it waits for a silent node's pages, it holds nothing.
-    pub(crate) async fn exclusive_contents(&self, file: FileId) -> Result<Exclusive> {
+    /// Locks `file` for a change of its bytes or its size.
+    pub(crate) async fn exclusive_contents(&self, file: FileId, if_silent: IfSilent) -> Result<Exclusive> {
         loop {
             let locked = self.exclusive(file).await?;
-            if locked.guard().has_void_readers() {
-                drop(locked);
+            let (has_void_readers, may_linger) =
+                (locked.guard().has_void_readers(), self.may_have_lingering_pages(file));
+            let may_be_tail = if_silent != IfSilent::WaitUnlessRetained && self.may_have_retained_tail(file);
+            if !(has_void_readers || may_linger || may_be_tail) {
+                return Ok(locked);
+            }
+            drop(locked);
+            if if_silent == IfSilent::Fail {
+                return Err(Error::SilentPages);
+            } else if has_void_readers {
                 reached("a writer waited for a void reader's pages");
                 Box::pin(self.locks.outlast_void_readers(Lock::File(file).key())).await?;
-            } else if self.may_have_lingering_pages(file) {
-                drop(locked);
+            } else if may_linger {
                 Box::pin(self.outlast_lingering_pages(file)).await?;
             } else {
-                return Ok(locked);
+                Box::pin(self.outlast_retained_tails(file)).await?;
             }
         }
     }
 
+    /// Waits for what has made a write fail with [`Error::SilentPages`].
+    #[allmend_env::boxed]
+    pub async fn outlast_silent_pages(&self, file: FileId) -> Result<()> {
+        self.exclusive_contents(file, IfSilent::Wait).await.map(drop)
+    }
+
     /// Pins [`Lock::Pages`] for `file`.
     #[allmend_env::boxed]
-    pub async fn pin_pages(&self, file: FileId) -> Result<PagesPin> {
-        let guard = self.take_lock(Lock::Pages(file.block()).key(), Mode::Shared).await?;
-        Ok(PagesPin { pin: guard.pin(), locks: self.locks.clone() })
+    pub async fn pin_pages(&self, file: FileId) -> Result<ListPin> {
+        self.pin_list(Lock::Pages(file.block())).await
+    }
+
+    pub(crate) async fn pin_list(&self, list: Lock) -> Result<ListPin> {
+        let guard = self.take_lock(list.key(), Mode::Shared).await?;
+        Ok(ListPin { pin: guard.pin(), locks: self.locks.clone() })
     }
 
     /// For the holder of its exclusive lock, whose grant has brought along a view that lists whom it has passed.

@@ -44,6 +44,8 @@ pub struct Stats {
     pub cluster: allmend_cluster::Stats,
     /// The disk session's.
     pub disk: allmend_device::Stats,
+    /// The unsafe settings that it runs with.
+    pub alerts: Vec<String>,
 }
 
 /// The file system's counters, and what it holds now.
@@ -81,6 +83,6 @@ impl Fs {
             orphans: self.ledger.borrow().orphans(),
         };
         let (locks, journal) = (self.locks.stats(), self.journal.stats());
-        Stats { fs, locks, journal, cluster: self.cluster.stats(), disk }
+        Stats { fs, locks, journal, cluster: self.cluster.stats(), disk, alerts: allmend_env::alerts() }
     }
 }

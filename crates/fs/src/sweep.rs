@@ -93,10 +93,9 @@ impl Fs {
             return Ok(if is_sure { Outcome::InUse } else { Outcome::InDoubt });
         } else if !fields.has(Flag::Deleting) && self.held.contains(file) {
             return Ok(Outcome::InUse);
-        } else if !fields.has(Flag::Deleting) && self.is_spared(file, locked.guard()).await? {
-            env::reached("an orphan was spared for a successor");
+        } else if !fields.has(Flag::Deleting) && self.may_be_wanted_elsewhere(locked).await? {
             // One that has come with a ledger is not known to its quota yet.
-            if self.orphans.spared.would_yield(file) {
+            if self.orphans.would_yield_to_quota(file) {
                 self.quotas.expect_freeing(file, &fields);
             }
             return Ok(Outcome::InDoubt);
@@ -146,6 +145,15 @@ impl Fs {
         // A directory that had an owner may still have to show its receipts.
         file.ends_with_name.set(!file.id.is_directory());
         Ok(())
+    }
+
+    /// Whether `file`, which no node has open, must stay for one that cannot speak for itself now.
+    async fn may_be_wanted_elsewhere(&self, file: &Exclusive) -> Result<bool> {
+        if self.is_spared(file.id, file.guard()).await? {
+            env::reached("an orphan was spared for a successor");
+            return Ok(true);
+        }
+        Ok(self.orphans.unanswered.keeps(file.id) && !self.is_room_wanted())
     }
 
     async fn is_open_anywhere(&self, file: &Exclusive) -> Result<bool> {

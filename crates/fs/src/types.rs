@@ -16,6 +16,8 @@ pub struct Attr {
     pub kind: FileKind,
     /// The twelve bits of the mode that are not the kind.
     pub permissions: u32,
+    /// False if it is known to have no access ACL.
+    pub may_have_acl: bool,
     pub uid: u32,
     pub gid: u32,
     pub links: u32,
@@ -183,11 +185,6 @@ pub enum Allocate {
     },
     /// Makes it a hole.
     Punch,
-    /// Sets space aside for it, and then makes it read as zeros.
-    Zero {
-        /// Whether the size stays as it is, even if the range goes past it.
-        keep_size: bool,
-    },
 }
 
 /// What [`Fs::seek`](crate::Fs::seek) looks for.

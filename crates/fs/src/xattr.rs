@@ -10,13 +10,13 @@ use allmend_format::{BLOCK_BYTES, FileId};
 
 use serde::{Deserialize, Serialize};
 
-use crate::data::{Consulted, Question};
+use crate::data::{Consulted, Inquiry};
 use crate::inode::tree::Tree;
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Shared, now};
 use crate::silent::restart_if_void;
 use crate::space::Reservation;
-use crate::{Caller, Error, Fs, Permissions, READ, Result, Root, SetXattr, WRITE, acl, peers};
+use crate::{Caller, Error, Fs, Permissions, READ, Result, Root, SetXattr, WRITE, acl};
 
 pub(crate) const CAPABILITIES: &[u8] = b"security.capability";
 
@@ -31,8 +31,8 @@ pub(crate) struct GetXattr<'a> {
     name: Cow<'a, [u8]>,
 }
 
-impl Question for GetXattr<'_> {
-    const CHANNEL: Channel = peers::XATTR;
+impl Inquiry for GetXattr<'_> {
+    const CHANNEL: Channel = Channel::Xattr;
     type Answer = (Option<Vec<u8>>, Permissions);
 
     async fn answer(&self, fs: &Fs, file: &Shared) -> Result<Self::Answer> {
@@ -44,8 +44,8 @@ impl Question for GetXattr<'_> {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ListXattrs;
 
-impl Question for ListXattrs {
-    const CHANNEL: Channel = peers::XATTR_NAMES;
+impl Inquiry for ListXattrs {
+    const CHANNEL: Channel = Channel::XattrNames;
     type Answer = Vec<Vec<u8>>;
 
     async fn answer(&self, fs: &Fs, file: &Shared) -> Result<Self::Answer> {
@@ -185,6 +185,9 @@ impl Fs {
         caller: &dyn Caller,
         change: impl AsyncFn(&mut Edit<'_>, &Permissions) -> Result<()>,
     ) -> Result<()> {
+        if crate::intent::inherited().is_some() {
+            return Ok(());
+        }
         self.with_space(async |space| {
             let (locked, _access) = self.exclusive_access(file).await?;
             let old = locked.permissions(self).await?;
@@ -204,6 +207,7 @@ impl Fs {
             locked.lacks_capabilities.set(false);
             locked.acl.take();
             change(&mut edit, &old).await?;
+            edit.decide(crate::Renamed::only(file));
             if file.is_directory() {
                 Box::pin(edit.note_opening(self, &old)).await?;
             }

@@ -37,7 +37,10 @@ pub(crate) async fn check_table(volume: &mut Volume, options: &Options, report: 
     let has_copy = volume.superblock.features.is_active(Feature::TableCopy);
     let own = read(volume, volume.superblock.remap_table_offset(), has_copy, options).await?;
     let first = read(volume, volume.superblock.remap_copy_offset(), has_copy, options).await?;
-    let second = read(volume, volume.superblock.remap_second_copy_offset(), false, options).await?;
+    // Some volumes never had a second. That is no flaw, but without it the first may be behind.
+    let needs_second =
+        volume.superblock.features.is_active(Feature::SeparateCopies) || has_copy && own.table.is_none();
+    let second = read(volume, volume.superblock.remap_second_copy_offset(), needs_second, options).await?;
     let copies =
         Vec::from_iter([&first, &second].into_iter().filter_map(|it| it.table.clone().filter(|_| has_copy)));
     let is_copy_whole = copies.len() == 2;

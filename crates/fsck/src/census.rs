@@ -19,6 +19,7 @@ use crate::contents::{Contents, Item};
 use crate::data;
 use crate::finding::Findings;
 use crate::sieve::Sifted;
+use crate::snapshots::History;
 use crate::trash::Reference;
 use crate::volume::{Fault, Fetched, READS_IN_FLIGHT, Volume, expect, runs};
 use crate::{Problem, Result, tree};
@@ -54,6 +55,8 @@ pub(crate) struct File {
     pub is_trashed: bool,
     pub is_bin: bool,
     pub has_notes: bool,
+    /// Whether it says that it is the catalogue of snapshots, or a deadlist.
+    pub is_history: bool,
 }
 
 impl File {
@@ -93,6 +96,7 @@ pub(crate) struct Census {
     pub superseded: BTreeSet<(FileNumber, u64, FileId)>,
     /// The file that the root takes for the quota file.
     pub quota_file: Option<FileNumber>,
+    pub history: History,
     /// What the inodes with each label own.
     pub charged: BTreeMap<QuotaId, Amount>,
     /// Why the files that do not exist do not.
@@ -130,6 +134,7 @@ impl Census {
                 is_trashed: false,
                 is_bin: false,
                 has_notes: false,
+                is_history: false,
             });
             FileNumber(self.files.len() as u32 - 1)
         })
@@ -216,6 +221,8 @@ impl Census {
         file.records = inode.records.get();
         [file.is_trashed, file.is_bin, file.has_notes] =
             [Flag::Trashed, Flag::Bin, Flag::Noted].map(|it| inode.has(it));
+        file.is_history = inode.has(Flag::History);
+        self.history.heads.extend(inode.previous().map(|_| number));
         if let Some(id) = inode.quota.get() {
             *self.charged.entry(id).or_default() += Amount::of(inode);
         }
@@ -233,6 +240,7 @@ impl Census {
         }
         if is_root {
             self.quota_file = inode.quota_file().map(|file| self.enrol(file));
+            self.history.catalogue = inode.catalogue().map(|file| self.enrol(file));
             inode.trash_file().inspect(|file| self.refer(number, *file, true));
         } else {
             self.claims.push(Claim::new(block.addr().into(), Claimant::Metadata(number)));
@@ -263,6 +271,7 @@ impl Census {
                 });
             }
             Item::Bytes(..) | Item::Sums(_) => {}
+            Item::History(record) => self.record_history(owner, record),
             Item::Record(to, ..) if self.sifted.has_counted(self[owner].id, to.file) => {}
             Item::Record(to, ..) => self.refer(owner, to.file, to.is_bin),
         }

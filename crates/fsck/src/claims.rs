@@ -14,6 +14,8 @@ pub(crate) enum Claimant {
     /// An inode or a tree node. The block names its owner, so this claim is proven.
     Metadata(FileNumber),
     Data(FileNumber),
+    /// Blocks that only snapshots have, by this deadlist.
+    Snapshots(FileNumber),
     /// A bad block that the slot's ledger keeps out of use.
     Retired(Slot),
     Pool(Slot),
@@ -101,6 +103,7 @@ impl Census {
     pub fn settle_rivals(&mut self) -> Vec<Contested> {
         let mut contested = Vec::new();
         let Some(mut furthest) = self.claims.first().copied() else { return contested };
+        let mut doubtful_list = None;
         for claim in self.claims[1..].iter().copied() {
             let extent = claim.extent().intersect(furthest.extent());
             if extent.blocks > 0 {
@@ -108,7 +111,7 @@ impl Census {
                 let detail = format!("owned by {} and by {}", self.describe(winner), self.describe(loser));
                 let rivals = [winner, loser].map(|claimant| match claimant {
                     Claimant::Metadata(file) | Claimant::Data(file) => Some(self[file].id),
-                    Claimant::Retired(_) | Claimant::Pool(_) => None,
+                    Claimant::Snapshots(_) | Claimant::Retired(_) | Claimant::Pool(_) => None,
                 });
                 self.findings.note_mentioning(
                     Problem::OwnedTwice,
@@ -116,6 +119,9 @@ impl Census {
                     detail,
                     Mention::Rivals(rivals),
                 );
+                if let Claimant::Snapshots(list) = loser {
+                    doubtful_list = Some(list);
+                }
                 let losers_fate = if matches!(winner, Claimant::Data(_)) { Fate::Copied } else { Fate::Lost };
                 for (claimant, fate) in [(winner, Fate::Kept), (loser, losers_fate)] {
                     if let (Claimant::Data(file), Claimant::Data(_)) = (claimant, loser) {
@@ -128,6 +134,9 @@ impl Census {
                 furthest = claim;
             }
         }
+        if let Some(list) = doubtful_list {
+            self.lose_history(list, "it lists blocks that are in other use");
+        }
         contested.sort_unstable_by_key(|lost| (lost.file, lost.extent));
         contested
     }
@@ -136,6 +145,7 @@ impl Census {
         match claimant {
             Claimant::Metadata(file) => format!("the metadata of inode {}", self[file].id),
             Claimant::Data(file) => format!("the data of inode {}", self[file].id),
+            Claimant::Snapshots(_) => "the snapshots".to_owned(),
             Claimant::Retired(slot) => format!("the retired blocks of slot {slot}"),
             Claimant::Pool(slot) => format!("the pool of slot {slot}"),
         }

@@ -14,7 +14,7 @@ use allmend_format::item::{
 use allmend_format::mixes::Mixes;
 use allmend_format::sums::Sums;
 use allmend_format::trash::{NOTES, Removal, Stamp, decode_bin};
-use allmend_format::{BLOCK_BYTES, Block, BlockAddr, FileId, Superblock};
+use allmend_format::{BLOCK_BYTES, Block, BlockAddr, FileId, Superblock, snapshot};
 
 use crate::Problem;
 use crate::finding::Findings;
@@ -31,6 +31,8 @@ pub(crate) enum Item<'a> {
     Entry(DirEntry<'a>, Option<u64>),
     /// An item of a bin or of the trash file, with its key and value.
     Record(Referent, u64, &'a [u8]),
+    /// An item of the catalogue of snapshots, or of a deadlist.
+    History(snapshot::Item),
     /// A chunk of inline bytes, a part of an extended attribute, a receipt or a note.
     Bytes(u64, &'a [u8]),
 }
@@ -59,6 +61,7 @@ pub(crate) enum Layout {
     Chunks,
     Entries,
     Records,
+    History,
     Nothing,
 }
 
@@ -68,6 +71,7 @@ impl Layout {
             FileKind::Directory => Self::Entries,
             FileKind::Symlink => Self::Chunks,
             FileKind::Regular if inode.has(Flag::Bin) => Self::Records,
+            FileKind::Regular if inode.has(Flag::History) => Self::History,
             FileKind::Regular if inode.has(Flag::Inline) => Self::Chunks,
             FileKind::Regular => Self::Mappings,
             _ => Self::Nothing,
@@ -125,6 +129,7 @@ impl<'a, Keep: FnMut(Item<'_>)> Contents<'a, Keep> {
             || (inode.has(Flag::Deleting) && inode.links != 0)
             || (inode.has(Flag::Trashed) && inode.links != 0)
             || (inode.has(Flag::Bin) && (inode.links != 0 || self.layout != Layout::Records))
+            || (inode.has(Flag::History) && (inode.links != 0 || self.layout != Layout::History))
             || (inode.has(Flag::PreparedLink) && !self.could_have_a_name_in(inode.parent))
         {
             self.flaw(Problem::BadItem, format_args!("it has a flag that does not suit it"));
@@ -227,6 +232,14 @@ impl<'a, Keep: FnMut(Item<'_>)> Contents<'a, Keep> {
         Some(Item::Entry(entry, None))
     }
 
+    fn history(&mut self, key: u64, value: &[u8]) -> Option<Item<'static>> {
+        let record = snapshot::Item::decode(key, value, self.superblock).ok()?;
+        if let snapshot::Item::Death(death) = &record {
+            self.size += death.blocks();
+        }
+        Some(Item::History(record))
+    }
+
     fn xattr<'v>(&mut self, key: u64, value: &'v [u8]) -> Option<Item<'v>> {
         if !key.is_multiple_of(XATTR_PLACE_KEYS) {
             return self.chunk(key, value);
@@ -285,6 +298,7 @@ impl<Keep: FnMut(Item<'_>)> Visitor for Contents<'_, Keep> {
             Layout::Entries => self.entry(key, value),
             Layout::Chunks => self.chunk(key, value).inspect(|_| self.size += value.len() as u64),
             Layout::Records => Referent::of(key, value).map(|to| Item::Record(to, key, value)),
+            Layout::History => self.history(key, value),
             Layout::Nothing => None,
         };
         match item {

@@ -64,7 +64,10 @@ impl Place {
                 RemapTable::read_if(superblock.features.is_active(Feature::TableCopy), sector, volume)
                     .is_some()
             }
-            Self::SecondCopyOfBadSectors => RemapTable::read(sector, volume).is_some(),
+            Self::SecondCopyOfBadSectors => {
+                RemapTable::read_if(superblock.features.is_active(Feature::SeparateCopies), sector, volume)
+                    .is_some()
+            }
             Self::View(0) => view::Head::decode(sector, volume, 0).is_some(),
             Self::View(index) => view::Page::decode(sector, volume, index as u16 - 1).is_some(),
             // One that fails its checks names nobody.

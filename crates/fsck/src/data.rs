@@ -4,6 +4,7 @@ use std::ops::{Range, RangeInclusive};
 
 use allmend_format::item::{CONTENT, Mapping};
 use allmend_format::mixes::Mixes;
+use allmend_format::snapshot::Epoch;
 use allmend_format::sums::Sums;
 use allmend_format::{BLOCK_BYTES, Block, Superblock};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -47,21 +48,27 @@ pub struct Data {
 
 /// What is wrong with all the data of a file, if the check of `volume` is to read that.
 pub(crate) async fn check_all(volume: &Volume, inode: &Block) -> Result<Findings> {
+    check_all_since(volume, inode, Epoch::default()).await
+}
+
+/// The same for the data that was written `since` that epoch.
+pub(crate) async fn check_all_since(volume: &Volume, inode: &Block, since: Epoch) -> Result<Findings> {
     // A file that is deleted, and only waits to be freed, has nothing to lose.
     let is_deleted = inode.inode().links == 0 && !inode.inode().is_kept();
     let (mut findings, mut next) = (Findings::default(), (volume.reads_data && !is_deleted).then_some(0));
     while let Some(from) = next {
-        let data = Box::pin(check_part(volume, inode, from, PART_BLOCKS, Reader::Fsck)).await?;
+        let data = Box::pin(check_part(volume, inode, since, from, PART_BLOCKS, Reader::Fsck)).await?;
         findings.absorb(data.findings);
         next = data.next;
     }
     Ok(findings)
 }
 
-/// Reads up to `blocks` of the written blocks of a file, from its block number `from` on.
+/// Reads up to `blocks` of the blocks of a file that were written `since` that epoch, from its block number `from` on.
 pub(crate) async fn check_part(
     volume: &Volume,
     inode: &Block,
+    since: Epoch,
     from: u64,
     blocks: u64,
     reader: Reader,
@@ -69,7 +76,8 @@ pub(crate) async fn check_part(
     if Layout::of(inode.inode()) != Layout::Mappings {
         return Ok(Data::default());
     }
-    let mut part = Part { superblock: &volume.superblock, from, room: blocks, found: vec![], next: None };
+    let mut part =
+        Part { superblock: &volume.superblock, since, from, room: blocks, found: vec![], next: None };
     tree::walk(volume, inode, &mut part).await?;
     let mut expected = Expected(part.found.iter().map(|it| Sums::unknown(it.index..it.end())).collect());
     tree::walk(volume, inode, &mut expected).await?;
@@ -117,6 +125,7 @@ pub(crate) async fn check_part(
 /// Collects the written blocks of a part of a file, in the pieces that one read each should cover.
 struct Part<'a> {
     superblock: &'a Superblock,
+    since: Epoch,
     from: u64,
     /// How many more blocks to take.
     room: u64,
@@ -132,6 +141,7 @@ impl Visitor for Part<'_> {
     fn item(&mut self, key: u64, value: &[u8]) {
         if self.wants(&(key..=key))
             && let Ok(mapping @ Mapping { written: true, .. }) = Mapping::decode(key, value, self.superblock)
+            && mapping.born >= self.since
         {
             let start = mapping.index.max(self.from);
             let end = mapping.end().min(start + self.room);

@@ -77,6 +77,8 @@ pub enum Problem {
     BadData,
     /// The trash's records and the files that it keeps do not agree.
     Trash,
+    /// What snapshots keep is damaged, or does not agree with its records.
+    Snapshots,
 }
 
 /// What a finding is about.

@@ -188,11 +188,12 @@ fn attributes(block: &Block, out: &mut dyn Write) -> io::Result<()> {
 }
 
 fn describe_removal(value: &[u8]) -> Option<String> {
-    let Removal { file, dir, time, remover, name, .. } = Removal::decode(value).ok()?;
+    let Removal { file, dir, time, remover, name, is_adopted, .. } = Removal::decode(value).ok()?;
     Some(format!(
-        "{file:?} was \"{}\" in {dir:?} until {}, removed by {remover}",
+        "{file:?} was \"{}\" in {dir:?} until {}, removed by {remover}{}",
         name.escape_ascii(),
-        time.seconds()
+        time.seconds(),
+        if is_adopted { ", adopted" } else { "" }
     ))
 }
 
@@ -240,9 +241,13 @@ impl Listing<'_> {
                 describe_removal(value).or(decode_bin(value).ok().map(|bin| format!("bin {bin:?}")))?
             }
             Layout::Mappings => {
-                let Mapping { index, extent, written } = Mapping::decode(key, value, self.superblock).ok()?;
+                let Mapping { index, extent, written, .. } =
+                    Mapping::decode(key, value, self.superblock).ok()?;
                 let state = if written { "written" } else { "set aside" };
                 format!("from its block {index}: {}, {state}", Subject::Blocks(extent))
+            }
+            Layout::History => {
+                format!("{:?}", allmend_format::snapshot::Item::decode(key, value, self.superblock).ok()?)
             }
             Layout::Chunks => {
                 format!(
@@ -296,7 +301,7 @@ fn block(superblock: &Superblock, addr: BlockAddr, bytes: &[u8], out: &mut dyn W
     let Some(kind) = block.kind() else { return Ok(()) };
     writeln!(out, "block {addr}: {kind:?}, version {}", block.version())?;
     match kind {
-        BlockKind::Inode => attributes(&block, out).and_then(|()| node(&block, out)),
+        BlockKind::Inode | BlockKind::Copy => attributes(&block, out).and_then(|()| node(&block, out)),
         BlockKind::Node => {
             writeln!(out, "of inode {:?}", block.owner().as_file()).and_then(|()| node(&block, out))
         }

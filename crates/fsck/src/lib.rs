@@ -31,6 +31,7 @@ mod report;
 mod salvage;
 mod sieve;
 mod slot_pages;
+mod snapshots;
 mod superblock;
 mod survey;
 mod trash;
@@ -128,6 +129,8 @@ pub struct Options {
     pub volume: Option<VolumeId>,
     /// Where the volume ends, if the disk has been enlarged since. Used only if the first block is damaged.
     pub old_disk_bytes: Option<u64>,
+    /// Let a repair take LUNs that are from different times, and make one volume of them.
+    pub mixed_luns: bool,
     /// The sectors that a repair may take for lost, if it cannot read them.
     pub lost_sectors: Sectors,
     /// Told of each finding before a repair acts on it.
@@ -194,6 +197,12 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
     if doubtful && !options.repair {
         return Ok(report);
     }
+    let luns = allmend_luns::Luns::several(disk);
+    let mixed = luns.filter(|_| options.repair && options.mixed_luns);
+    mixed.inspect(|luns| luns.accept_any_age());
+    if let Some(luns) = luns {
+        luns.reach_all().await?;
+    }
     let mut volume = Volume::new(disk, &superblock, unreadable);
     let Some(mut exclusive) = exclusive::take(&mut volume, &options, &mut report.found).await? else {
         return Ok(report);
@@ -215,6 +224,24 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
                 moving::move_superblock(&mut volume).await?;
             }
         }
+        let has_bad_copy = superblock::check_luns(disk, &mut report.found).await?;
+        if mixed.is_some() {
+            report.found.note(
+                Problem::Superblock,
+                Subject::Volume,
+                "its LUNs are taken to be from different times",
+            );
+        }
+        if let Some(luns) = luns.filter(|_| options.repair) {
+            if has_bad_copy || mixed.is_some() {
+                mark::before_changing(&volume, &options, &mut report.found).await?;
+            }
+            luns.rewrite_copies().await?;
+        }
+        // From here on the mark keeps nodes out.
+        if let Some(luns) = mixed {
+            luns.level().await?;
+        }
         moving::check_keepers(&mut volume, &options, &mut report.found).await?;
         let before_losses = report.found.counts.clone();
         if !bad_sectors::check_table(&mut volume, &options, &mut report).await? {
@@ -232,6 +259,7 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
         }
         // What has been mended before the table of bad sectors holds nothing of the files.
         let has_lost = was_marked
+            || mixed.is_some()
             || report.found.counts.contains_key(&Problem::UnfinishedRepair)
             || report.found.counts != before_losses;
         let hazard = if has_lost { Hazard::LostChanges } else { Hazard::None };

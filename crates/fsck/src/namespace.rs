@@ -114,7 +114,7 @@ impl Namespace {
             if links > 0 || self.links(number) > 0 {
                 census.findings.note(Problem::Unreachable, census[number].id, "no directory names it");
                 self.lost.push(number);
-            } else if !listed && !census[number].is_held_by_trash() {
+            } else if !listed && !census[number].is_held_by_trash() && !census.history.holds(number) {
                 let detail = "it is unlinked, and no ledger lists it for deletion";
                 census.findings.note(Problem::UnlistedOrphan, census[number].id, detail);
             }

@@ -5,6 +5,7 @@
 
 use allmend_cluster::RemappedDisk;
 use allmend_format::group::BITMAP_BLOCKS;
+use allmend_format::snapshot::Epoch;
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, BlockKind, Extent, FileId, GroupId, Slot, Superblock};
 
 use crate::claims::union;
@@ -90,7 +91,7 @@ impl Checker {
                 extents.push(addr.into());
             }
             Item::Mapping(mapping) => extents.push(mapping.extent),
-            Item::Entry(..) | Item::Bytes(..) | Item::Sums(_) | Item::Record(..) => {}
+            Item::Entry(..) | Item::Bytes(..) | Item::Sums(_) | Item::Record(..) | Item::History(_) => {}
         });
         tree::walk(&self.0, inode, &mut contents).await?;
         findings.absorb(contents.finish());
@@ -124,7 +125,17 @@ impl Checker {
     /// Reads up to `blocks` of the written blocks of a file, from its block number `from` on.
     #[allmend_env::boxed]
     pub async fn data(&self, inode: &Block, from: u64, blocks: u64) -> Result<Data> {
-        data::check_part(&self.0, inode, from, blocks, data::Reader::Scrub).await
+        data::check_part(&self.0, inode, Epoch::default(), from, blocks, data::Reader::Scrub).await
+    }
+
+    /// The same for a `copy` that a snapshot has, and the blocks written `since` that epoch. The first part checks its tree too.
+    #[allmend_env::boxed]
+    pub async fn copy(&self, copy: &Block, since: Epoch, from: u64, blocks: u64) -> Result<Data> {
+        let mut data = data::check_part(&self.0, copy, since, from, blocks, data::Reader::Scrub).await?;
+        if from == 0 {
+            data.findings.absorb(crate::snapshots::check_copy(&self.0, copy).await?.0);
+        }
+        Ok(data)
     }
 
     /// Checks a group's header against its bitmaps. Also says how many blocks that read.
@@ -177,6 +188,7 @@ impl Checker {
             Err(error @ crate::Error::Disk(_)) => return Err(error),
             Err(error) => findings.note(Problem::Superblock, Subject::Volume, error),
         }
+        superblock::check_luns(self.0.disk.raw(), &mut findings).await?;
         Ok(findings)
     }
 }

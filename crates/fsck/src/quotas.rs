@@ -203,7 +203,7 @@ impl Visitor for QuotaFileItems<'_> {
     fn item(&mut self, key: u64, value: &[u8]) {
         if !CONTENT.contains(&key) {
             self.records.extend((!key.is_multiple_of(XATTR_PLACE_KEYS)).then(|| Quota::decode(value)));
-        } else if let Ok(Mapping { index, extent, written: true }) =
+        } else if let Ok(Mapping { index, extent, written: true, .. }) =
             Mapping::decode(key, value, self.superblock)
             && index == self.blocks.len() as u64
         {

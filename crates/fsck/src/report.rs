@@ -42,6 +42,10 @@ pub struct Usage {
     pub used_blocks: u64,
     /// Blocks that are kept out of use because the disk would not write them.
     pub retired_blocks: u64,
+    /// Those of the used blocks that only snapshots have.
+    pub snapshot_blocks: u64,
+    /// Those of the files that are the records of snapshots.
+    pub snapshot_files: u64,
     /// Free blocks that slots keep at hand.
     pub pooled_blocks: u64,
     /// The blocks that files could have in all.
@@ -83,6 +87,8 @@ impl fmt::Display for Report {
             in_trash,
             used_blocks,
             retired_blocks,
+            snapshot_blocks,
+            snapshot_files: _,
             pooled_blocks,
             space_blocks,
         } = self.usage;
@@ -91,6 +97,9 @@ impl fmt::Display for Report {
             writeln!(f, "{used_blocks} of {space_blocks} blocks used, {pooled_blocks} free ones in pools")?;
             if in_trash > 0 {
                 writeln!(f, "{in_trash} of the files belong to the trash")?;
+            }
+            if snapshot_blocks > 0 {
+                writeln!(f, "{snapshot_blocks} of the blocks are kept for snapshots")?;
             }
             if retired_blocks > 0 {
                 writeln!(f, "{retired_blocks} blocks that the disk would not write are retired")?;

@@ -166,6 +166,7 @@ impl Uses {
                 Claimant::Metadata(file) => {
                     metadata.extend(current(file).map(|it| (claim.extent().start, it)))
                 }
+                Claimant::Snapshots(_) => data.push(claim.extent()),
                 Claimant::Retired(_) | Claimant::Pool(_) => {}
             }
         }

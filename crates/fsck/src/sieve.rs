@@ -1,7 +1,7 @@
 //! A walk from the root that remembers only the files which need a closer look. Its memory does not grow with the rest.
 //!
 //! A file is *plain* if nothing can be wrong with it unless a sum shows that (see `fingerprint`): it is sound by
-//! itself, it is what its entry says, no work on it is unfinished, it is no quota's top, and it has no block in a suspect cell. A directory
+//! itself, it is what its entry says, no work on it is unfinished, it is no quota's top, it has no copy for snapshots, and it has no block in a suspect cell. A directory
 //! must also have the parent that names it. Plain files are only added up. The others are *kept*, with the
 //! directories above them, and left to the census.
 //!
@@ -219,7 +219,8 @@ impl Sieve<'_> {
         };
         let is_settled = has_its_place
             && inode.inner_quota.get().is_none()
-            && ![Flag::Trimming, Flag::PreparedLink, Flag::Moving, Flag::Bin]
+            && inode.previous().is_none()
+            && ![Flag::Trimming, Flag::PreparedLink, Flag::Moving, Flag::Bin, Flag::History]
                 .into_iter()
                 .any(|flag| inode.has(flag));
         if !is_kept && !is_stray && is_settled && data::check_all(self.volume, &block).await?.is_empty() {
@@ -251,7 +252,7 @@ impl Sieve<'_> {
             Item::Node(addr) => claim(addr.into()),
             Item::Mapping(mapping) => claim(mapping.extent),
             Item::Entry(entry, _) => subdirectories += u64::from(entry.kind == FileKind::Directory),
-            Item::Bytes(..) | Item::Sums(_) | Item::Record(..) => {}
+            Item::Bytes(..) | Item::Sums(_) | Item::Record(..) | Item::History(_) => {}
         });
         tree::walk(self.volume, block, &mut contents).await?;
         let is_sound = contents.finish().is_empty();

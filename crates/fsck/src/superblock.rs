@@ -44,7 +44,11 @@ pub(crate) async fn find(disk: &Disk, old_disk_bytes: Option<u64>, unreadable: &
                 (!copy.is_ok_and(|(copy, _)| superblock.leads_to(&copy))).then_some(superblock.copy_addr());
             Ok(Found { superblock, spoilt, doubtful: false, was_marked })
         }
-        Err(error @ (SuperblockError::Obsolete(_) | SuperblockError::Incompatible(_))) => Err(error.into()),
+        Err(
+            error @ (SuperblockError::Obsolete(_)
+            | SuperblockError::Incompatible(_)
+            | SuperblockError::Labelled(_)),
+        ) => Err(error.into()),
         Err(error) => match read(disk, unreadable, BlockAddr(end.saturating_sub(1)).offset()).await? {
             Ok((superblock, _)) if superblock.blocks == end => {
                 if end < blocks && !is_genuine(disk, unreadable, &superblock).await? {
@@ -105,6 +109,14 @@ pub(crate) async fn check_unchanged(
         }
         Err(_) => Ok(false),
     }
+}
+
+/// Notes damage to the table of LUNs and their labels, each of which is kept twice. Says whether there is any.
+pub(crate) async fn check_luns(disk: &Disk, findings: &mut Findings) -> Result<bool> {
+    let Some(luns) = allmend_luns::Luns::several(disk) else { return Ok(false) };
+    let damaged = luns.damaged_copies().await?;
+    damaged.iter().for_each(|detail| findings.note(Problem::Superblock, Subject::Volume, detail));
+    Ok(!damaged.is_empty())
 }
 
 /// Whether a mount could read the superblock.

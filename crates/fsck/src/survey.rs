@@ -76,6 +76,7 @@ impl Survey {
         on_read: &impl Fn(u64),
     ) -> Result<Option<Self>> {
         census.read_all(volume, on_read).await?;
+        census.claim_history(volume).await?;
         options.tell(Stage::Space, 0, 1);
         let mut comparison = compare_space(volume, &mut census, cells).await?;
         if let Some(Comparison { unexplained, .. }) = &comparison
@@ -87,6 +88,7 @@ impl Survey {
         let Some(comparison) = comparison else { return Ok(None) };
 
         let contested = census.settle_rivals();
+        census.judge_history(volume).await?;
         census.judge_records();
         let namespace = Namespace::judge(&mut census);
         for (label, [files, blocks]) in census.sifted.charged.clone() {
@@ -180,11 +182,14 @@ fn add_up(volume: &Volume, census: &Census) -> Usage {
         space_blocks: volume.superblock.space_blocks(),
         ..Usage::default()
     };
-    for (_, file, kind) in census.existing().filter(|(_, file, _)| file.id != volume.superblock.root()) {
+    for (number, file, kind) in census.existing().filter(|(_, file, _)| file.id != volume.superblock.root()) {
         usage.files += 1;
         usage.directories += u64::from(kind == FileKind::Directory);
+        usage.snapshot_files += u64::from(census.history.holds(number));
         usage.in_trash += u64::from(file.is_held_by_trash());
-        usage.orphans += u64::from(file.links == 0 && !file.is_held_by_trash() || file.trimming);
+        usage.orphans += u64::from(
+            file.links == 0 && !file.is_held_by_trash() && !census.history.holds(number) || file.trimming,
+        );
     }
     for claim in &census.claims {
         match claim.by() {
@@ -192,6 +197,10 @@ fn add_up(volume: &Volume, census: &Census) -> Usage {
             Claimant::Retired(_) => {
                 usage.retired_blocks += 1;
                 usage.used_blocks += 1;
+            }
+            Claimant::Snapshots(_) => {
+                usage.snapshot_blocks += claim.extent().blocks;
+                usage.used_blocks += claim.extent().blocks;
             }
             Claimant::Metadata(_) | Claimant::Data(_) => usage.used_blocks += claim.extent().blocks,
         }

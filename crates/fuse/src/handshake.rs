@@ -2,9 +2,12 @@
 //!
 //! `POSIX_ACL` has the kernel check permissions, as `default_permissions` does, before the node checks them again.
 //!
-//! Four are left out on purpose. `WRITEBACK_CACHE` would
+//! Three are left out on purpose. `WRITEBACK_CACHE` would
 //! have it keep writes from us. With `ATOMIC_O_TRUNC` it would zero `i_size` at some time after an `OPEN`. With
-//! `ASYNC_DIO` one thread could send requests without limit. With `AUTO_INVAL_DATA` any `stat` could wait for pages.
+//! `ASYNC_DIO` one thread could send requests without limit.
+//!
+//! A mount gets either `AUTO_INVAL_DATA`, which cached reads need, or `DIRECT_IO_ALLOW_MMAP`, which allows dirty pages. With both,
+//! any `stat` could wait for those to be written. The node goes by what is agreed, and not by its options.
 
 use std::io;
 
@@ -25,8 +28,9 @@ const REQUIRED: u64 = feature::ASYNC_READ
     | feature::PARALLEL_DIROPS
     | feature::POSIX_ACL
     | feature::MAX_PAGES
+    | feature::EXPORT_SUPPORT
     | feature::HANDLE_KILLPRIV_V2;
-const IN_OLDEST_KERNEL: u64 = REQUIRED | feature::CACHE_SYMLINKS | feature::EXPORT_SUPPORT;
+const IN_OLDEST_KERNEL: u64 = REQUIRED | feature::AUTO_INVAL_DATA | feature::CACHE_SYMLINKS;
 const WANTED: u64 = IN_OLDEST_KERNEL
     | feature::INIT_EXT
     | feature::HAS_EXPIRE_ONLY
@@ -63,24 +67,37 @@ pub enum Mappings {
 /// How the kernel differs from Linux 5.14.
 #[derive(Clone, Copy, Debug)]
 pub struct Features {
-    /// Whether it asks for the file of a handle. It does not on a mount that an earlier release has begun.
-    pub asks_for_handles: bool,
     /// Whether a notification can end a dentry's timeout without dropping it.
     pub expires_dentries: bool,
     /// Whether a descriptor that bypasses the page cache can be mapped shared. Only then can a page become dirty.
     pub maps_direct_files: bool,
-    /// Whether dropping a page waits for a write-back that was begun before, as it does from Linux 6.16.
-    pub drops_after_write_back: bool,
-    /// Whether the reply to a copy raises the size as that to a write does. It does from Linux 5.16.
-    pub copies_raise_size: bool,
-    /// Whether `io_uring` may continue a short read at the offset where that began. See `calls/compat/io_uring/rereads.rs`.
-    pub rereads_from_start: bool,
-    /// Whether a ring's operation at offset -1 may leave the position where it was. See `calls/compat/io_uring/positions.rs`.
-    pub keeps_position: bool,
-    /// Whether it tells of `sync` and `syncfs`. See `calls/confirming.rs`.
+    /// Whether read-only descriptors use the page cache. See `cache/reading.rs`.
+    pub caches_reads: bool,
+    /// What no flag tells of.
+    pub habits: Habits,
+    /// Whether it promises to tell of `sync` and `syncfs`. See `calls/confirming.rs`.
     pub tells_of_syncs: bool,
     /// After how many pages of its buffer a write is cut, if that can happen to one of up to 1 MiB (`fuse_get_user_pages`).
     pub cuts_writes_at_pages: Option<u16>,
+}
+
+/// What a kernel has been seen to do. A node counts on none that it has not seen.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Habits {
+    /// Dropping a page waits for a write-back that was begun before.
+    pub drops_after_write_back: bool,
+    /// A `splice` puts the cached page itself in a pipe. Without that, a copy into a mapping is lost unnoticed.
+    pub splices_hold_pages: bool,
+    /// The reply to a copy raises the size, as that to a write does.
+    pub copies_raise_size: bool,
+    /// [`Notification::AwaitLock`](crate::Notification::AwaitLock) does wait.
+    pub notifications_await_lock: bool,
+    /// It can send the requests that an earlier process has read again.
+    pub resends_requests: bool,
+    /// A transfer by `io_uring` without `O_DIRECT` moves its position. See `calls/compat/io_uring`.
+    pub rings_move_position: bool,
+    /// The same with `O_DIRECT`.
+    pub direct_rings_move_position: bool,
 }
 
 /// Answers the kernel's first request.
@@ -90,21 +107,19 @@ pub fn handshake(kernel: &dyn Kernel, request: &[u8], terms: Terms) -> io::Resul
     let limit = kernel.request_pages_limit().unwrap_or(DEFAULT_PAGES_LIMIT);
     let enough = pages_for_any_write(kernel.page_bytes());
     let pages = limit.min(if terms.oldest_kernel { DEFAULT_PAGES_LIMIT } else { enough });
-    let (mut answer, features, minor) = agree(&mut request, terms, pages)?;
+    let (mut answer, features, _) = agree(&mut request, terms, pages)?;
     if kernel.times_requests_out() {
         // A wait for a lock would end the mount. Zero stands for the machine's default, so there is no asking for none.
         answer.request_timeout_seconds = u16::MAX;
     }
     kernel.reply(request.header.unique, Ok(Reply::Data(answer.as_bytes().to_vec().into())));
+    let habits = kernel.habits();
     Ok(Features {
-        asks_for_handles: features & feature::EXPORT_SUPPORT != 0,
         expires_dentries: features & feature::HAS_EXPIRE_ONLY != 0,
         maps_direct_files: features & feature::DIRECT_IO_ALLOW_MMAP != 0,
-        drops_after_write_back: minor >= 44,
-        copies_raise_size: minor >= 36 && !terms.oldest_kernel,
-        rereads_from_start: (40..46).contains(&minor),
-        keeps_position: minor < 46,
-        tells_of_syncs: features & feature::HAS_SYNCFS != 0 || kernel.passes_on_syncs(),
+        caches_reads: features & feature::AUTO_INVAL_DATA != 0,
+        habits: Habits { copies_raise_size: habits.copies_raise_size && !terms.oldest_kernel, ..habits },
+        tells_of_syncs: features & feature::HAS_SYNCFS != 0,
         cuts_writes_at_pages: (pages < enough).then_some(pages),
     })
 }
@@ -144,6 +159,9 @@ pub fn agree(request: &mut Request, terms: Terms, max_pages: u16) -> io::Result<
             return Err(io::Error::new(io::ErrorKind::Unsupported, advice));
         }
         Mappings::Writable | Mappings::AsOffered => {}
+    }
+    if features & feature::DIRECT_IO_ALLOW_MMAP != 0 {
+        features &= !feature::AUTO_INVAL_DATA;
     }
     let answer = InitOut {
         major: abi::MAJOR,

@@ -147,20 +147,16 @@ pub(crate) async fn open(url: &Url, options: Options) -> Result<Initiator> {
     let unit = unit.map_err(|error| failed(&error))?;
     // LIO also keeps unit attentions by name, so a reader could take one that the node must hear.
     let must_be_alone = unit.fences_by_name && !options.has_fresh_name();
-    if must_be_alone {
-        tracing::warn!(
-            "this disk is Linux's LIO, which lets a fenced session write once another of the same name \
-             registers; never use a name twice, or leave out --initiator-name"
-        );
-    }
     Ok(Initiator {
         shared: Rc::new(Shared {
             session,
             unit,
+            url: url.clone(),
             local_ip,
             key: Cell::new(None),
             complaints: Default::default(),
             flush_lacks_room: Default::default(),
+            early_reads: Default::default(),
             readers: Readers::new(if must_be_alone { 0 } else { options.read_sessions }),
             again: (!must_be_alone).then(|| (url.clone(), options)),
         }),

@@ -20,6 +20,7 @@ use crate::bulk::Readers;
 use crate::lost_writes::Attempts;
 use crate::probe::{Durability, Unit};
 use crate::queue::{Lane, Reply, Request};
+use crate::read_back::EarlyReads;
 use crate::session::Session;
 use crate::wire::put_number;
 use crate::wire::scsi::{Cdb, FUA, op, sense_key};
@@ -45,6 +46,7 @@ pub(crate) struct Initiator {
 pub(crate) struct Shared {
     pub session: Owned,
     pub unit: Unit,
+    pub url: Url,
     pub local_ip: IpAddr,
     /// Set by the one attempt to register, and never cleared.
     pub key: Cell<Option<u64>>,
@@ -52,6 +54,7 @@ pub(crate) struct Shared {
     pub complaints: RefCell<BTreeMap<(u64, usize), Instant>>,
     /// Signalled each time that a flush waits for room.
     pub flush_lacks_room: Notify,
+    pub early_reads: EarlyReads,
     pub readers: Rc<Readers>,
     /// How to open another session. `None` if the disk would take that for this one.
     pub again: Option<(Url, Options)>,
@@ -75,6 +78,14 @@ impl Device for Initiator {
         portals.sort();
         portals.dedup();
         format!("{} at {}", lun.unwrap_or_default(), portals.join(","))
+    }
+
+    fn url(&self) -> String {
+        self.shared.url.to_string()
+    }
+
+    fn names(&self) -> Vec<String> {
+        self.shared.session.0.identity.get().map(|(_, lun)| lun.names.clone()).unwrap_or_default()
     }
 
     async fn another_session(&self) -> Result<Disk> {
@@ -110,6 +121,10 @@ impl Device for Initiator {
         self.shared.session.0.paths.borrow().iter().map(|path| path.portal.times_heard.get()).sum()
     }
 
+    fn since_served(&self) -> Duration {
+        self.shared.session.0.served_at.get().elapsed()
+    }
+
     fn local_ip(&self) -> IpAddr {
         self.shared.local_ip
     }
@@ -136,7 +151,9 @@ impl Device for Initiator {
         self.check_range(offset, len as u64)?;
         let _step = Waiting::on(Step::DiskRead);
         self.count_read(len);
+        let began = allmend_env::now();
         let data = read_parts(self.parts_of_read(offset, len).map(|part| self.submit(part))).await;
+        self.count(|stats| stats.read_latency.add(len, began.elapsed()));
         let data = data.map_err(|error| self.complain_of_read(offset, len, error))?;
         if data.len() != len {
             return Err(Error::Protocol(format!("a read of {len} bytes returned {}", data.len())));
@@ -159,17 +176,10 @@ impl Device for Initiator {
     async fn write(&self, offset: u64, data: Bytes) -> Result<()> {
         self.check_range(offset, data.len() as u64)?;
         let _step = Waiting::on(Step::DiskWrite);
-        let step = self.shared.unit.transfer_bytes_max;
+        let (step, began) = (self.shared.unit.transfer_bytes_max, allmend_env::now());
         let part = |start: usize| {
             let data = data.slice(start..data.len().min(start + step));
-            let bytes = data.len() as u64;
-            self.count(|stats| {
-                stats.writes += 1;
-                stats.written_bytes += bytes;
-            });
-            let cdb =
-                Cdb::on_sectors(op::WRITE_16, self.force(), (offset + start as u64) / SECTOR, bytes / SECTOR);
-            self.submit(Request::writing(cdb, data))
+            self.submit(self.counted_write(offset + start as u64, data))
         };
         let mut attempts = Attempts::begin(&self.shared.session.0.lost_writes);
         loop {
@@ -179,10 +189,20 @@ impl Device for Initiator {
                 len => drop(all((0..len).step_by(step).map(part)).await?),
             }
             if self.settle(session).await? {
+                self.count(|stats| stats.write_latency.add(data.len(), began.elapsed()));
                 return Ok(());
             }
             Box::pin(attempts.again()).await?;
         }
+    }
+
+    async fn write_and_look(&self, offset: u64, data: Bytes) -> Result<bool> {
+        if !self.wants_early_read(data.len()) {
+            return self.write(offset, data).await.map(|()| false);
+        }
+        self.check_range(offset, data.len() as u64)?;
+        let _step = Waiting::on(Step::DiskWrite);
+        self.write_with_read(offset, data).await
     }
 
     async fn flush(&self) -> Result<()> {
@@ -230,7 +250,7 @@ impl Device for Initiator {
         let cdb = Cdb::on_sectors(op::COMPARE_AND_WRITE, self.force(), offset / SECTOR, 1);
         let swap = |old: &[u8]| self.submit(Request::writing(cdb, [old, new].concat().into()));
         let (mut attempts, mut was_made) = (Attempts::begin(&self.shared.session.0.lost_writes), false);
-        let mut may_be_made = false;
+        let (mut may_be_made, began) = (false, allmend_env::now());
         loop {
             let session = self.session();
             let mut reply = swap(expected).await;
@@ -252,6 +272,7 @@ impl Device for Initiator {
                 Err(_) => (Swap::Miscompare, true),
             };
             if is_durable {
+                self.count(|stats| stats.write_latency.add(SECTOR_BYTES, began.elapsed()));
                 return Ok(outcome);
             }
             Box::pin(attempts.again()).await?;
@@ -260,7 +281,16 @@ impl Device for Initiator {
 }
 
 impl Initiator {
-    fn parts_of_read(&self, offset: u64, len: usize) -> impl Iterator<Item = Request> {
+    pub(crate) fn counted_write(&self, offset: u64, data: Bytes) -> Request {
+        let bytes = data.len() as u64;
+        self.count(|stats| {
+            stats.writes += 1;
+            stats.written_bytes += bytes;
+        });
+        Request::writing(Cdb::on_sectors(op::WRITE_16, self.force(), offset / SECTOR, bytes / SECTOR), data)
+    }
+
+    pub(crate) fn parts_of_read(&self, offset: u64, len: usize) -> impl Iterator<Item = Request> {
         let step = self.shared.unit.transfer_bytes_max;
         (0..len).step_by(step).map(move |start| {
             let (first, bytes) = ((offset + start as u64) / SECTOR, step.min(len - start));
@@ -268,7 +298,7 @@ impl Initiator {
         })
     }
 
-    fn count_read(&self, len: usize) {
+    pub(crate) fn count_read(&self, len: usize) {
         self.count(|stats| {
             stats.reads += len.div_ceil(self.shared.unit.transfer_bytes_max) as u64;
             stats.read_bytes += len as u64;
@@ -338,7 +368,7 @@ impl Initiator {
         if self.urgent { Lane::Urgent } else { Lane::ordinary(request) }
     }
 
-    fn count(&self, update: impl FnOnce(&mut Stats)) {
+    pub(crate) fn count(&self, update: impl FnOnce(&mut Stats)) {
         update(&mut self.shared.session.0.stats.borrow_mut());
     }
 

@@ -11,7 +11,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use allmend_device::{DrainMark, Testimony};
+use allmend_device::{DrainMark, Elsewhere, Testimony};
 use allmend_env::{Instant, now, reached};
 
 use crate::path::Path;
@@ -20,7 +20,7 @@ use crate::queue::Request;
 use crate::registrar::Standing;
 use crate::session::Session;
 use crate::wire::scsi::{Cdb, FUA, op};
-use crate::{Error, Result, SECTOR_BYTES};
+use crate::{Error, Result, SECTOR_BYTES, Swap};
 
 /// The pause before a sector is tried again that the disk has failed.
 const FAILURE_PAUSE: Duration = Duration::from_millis(500);
@@ -29,6 +29,8 @@ const FAILURE_PAUSE: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub(crate) struct Marker {
     mark: RefCell<Weak<DrainMark>>,
+    /// Which of the volume's LUNs this is, and where the mark lies, unless that is here.
+    elsewhere: RefCell<Option<(usize, Elsewhere)>>,
     durability: Cell<Durability>,
     /// What the sector durably says. `None` until a write has succeeded, and after one that has not.
     says_draining: Cell<Option<bool>>,
@@ -49,7 +51,13 @@ impl Marker {
 }
 
 impl Session {
-    pub fn keep_mark(&self, mark: &Rc<DrainMark>, durability: Durability) {
+    pub fn keep_mark(
+        &self,
+        mark: &Rc<DrainMark>,
+        durability: Durability,
+        elsewhere: Option<(usize, Elsewhere)>,
+    ) {
+        self.marker.elsewhere.replace(elsewhere);
         self.marker.mark.replace(Rc::downgrade(mark));
         self.marker.durability.set(durability);
         self.marker.says_draining.set(mark.is_clear.then_some(false));
@@ -90,10 +98,17 @@ impl Session {
     async fn swap_mark(&self, path: &Path, mark: &Weak<DrainMark>, is_draining: bool) -> Result<()> {
         let (durability, login) = (self.marker.durability.get(), path.logins.get());
         let offset = mark.upgrade().ok_or(Error::Closed)?.offset;
-        let old = self.read_sector(Some(path), offset).await?;
+        let (lun, place) = match self.marker.elsewhere.borrow().as_ref() {
+            Some((lun, place)) => (*lun, Some(place().ok_or(Error::Closed)?)),
+            None => (0, None),
+        };
+        let old = match &place {
+            Some(place) => place.read(offset, SECTOR_BYTES).await?,
+            None => self.read_sector(Some(path), offset).await?,
+        };
         // Its owner drops it before freeing the slot, which would otherwise look like a fence.
         let (mark, old) = mark.upgrade().zip(old.first_chunk()).ok_or(Error::Closed)?;
-        let new = match (mark.rewrite)(old, is_draining) {
+        let new = match mark.say(lun, is_draining, old) {
             Ok(new) => new,
             Err(Testimony::Fenced) => {
                 reached("a drain's mark met a fencer's note");
@@ -103,6 +118,13 @@ impl Session {
             Err(_) => return Err(Error::Medium("the sector reads as damaged".to_owned())),
         };
         drop(mark);
+        if let Some(place) = place {
+            let swap = place.compare_and_write(offset, old, &new).await;
+            if swap == Err(Error::Fenced) {
+                self.standing.replace(Standing::Fenced);
+            }
+            return if swap? == Swap::Done { Ok(()) } else { Err(Error::Closed) };
+        }
         let force = if durability == Durability::Fua { FUA } else { 0 };
         let cdb = Cdb::on_sectors(op::COMPARE_AND_WRITE, force, offset / SECTOR_BYTES as u64, 1);
         let swap = Request::writing(cdb, [&old[..], &new].concat().into());

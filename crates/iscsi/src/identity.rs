@@ -28,7 +28,7 @@ const TARGET_PORT_GROUP: u8 = 0x15;
 pub(crate) struct Identity {
     pub has_lun: bool,
     /// The LUN's names, the best first.
-    names: Vec<String>,
+    pub names: Vec<String>,
     /// The number by which the array knows the target port.
     pub relative_port: Option<u16>,
     /// The port's ALUA group. Ports that fail over together share one, so it stands for the controller.

@@ -15,7 +15,7 @@
 //! login, negotiation  one login
 //! reinstate, vendor   ending another node's sessions, and what else proves that its writes have ended
 //! sentinel            keeping the reservation through restarts of the disk and its controllers
-//! trials              trying all that on a disk, before a volume relies on it
+//! trials, settings    trying all that on a disk, before a volume relies on it
 //! drain_mark          telling fencers that this node waits for a write on a lost path
 //! connection, queue   one TCP stream, and whose turn it is there
 //! bulk                threads for file data: further sessions that only read, and a pump for writes
@@ -37,6 +37,7 @@ mod negotiation;
 mod path;
 mod probe;
 mod queue;
+mod read_back;
 mod refusals;
 mod registrar;
 mod reinstate;
@@ -44,6 +45,7 @@ mod reservations;
 mod reset;
 mod sentinel;
 mod session;
+mod settings;
 mod trials;
 mod url;
 mod vendor;

@@ -19,7 +19,7 @@ use crate::wire::pdu::{Header, NO_TAG, Pdu, flag, opcode, stage};
 use crate::wire::scsi::{Sense, sense_key, status};
 use crate::wire::text::{Keys, Limits, TEXT_BYTES_MAX};
 use crate::wire::{chap, violation};
-use crate::{Address, Options};
+use crate::{Address, Chap, Options};
 
 /// A connection is tried afresh after this long. TCP would wait ever longer between its own attempts, and
 /// so be late when the disk comes back.
@@ -50,6 +50,8 @@ pub(crate) struct Portal {
     pub is_holding_login: Cell<bool>,
     /// Whether the target has asked for the secret in an earlier session.
     wants_secret: Cell<bool>,
+    /// Which [reading](chap::Credentials::readings) of the CHAP file it has last taken.
+    reading: Cell<usize>,
 }
 
 /// The target's end of a path. Sessions with different ones know nothing of each other.
@@ -99,6 +101,7 @@ impl Portal {
             times_heard: Cell::new(0),
             is_holding_login: Cell::new(false),
             wants_secret: Cell::new(false),
+            reading: Cell::new(0),
         }
     }
 
@@ -110,7 +113,8 @@ impl Portal {
     /// The same portal, with an ISID of its own.
     pub fn twin(&self) -> Portal {
         let options = Options { on_open_disk: None, ..self.options.clone() };
-        Portal::new(self.addresses.borrow().clone(), self.target.get().cloned(), options)
+        let twin = Portal::new(self.addresses.borrow().clone(), self.target.get().cloned(), options);
+        Portal { reading: self.reading.clone(), ..twin }
     }
 
     /// The same portal, as another initiator's path would log in to it.
@@ -125,6 +129,21 @@ impl Portal {
         let name = if self.options.has_fresh_name() { format!("{name}.reader") } else { name.clone() };
         let portal = self.posing_as(name, self.isid ^ (1 + u64::from(number)));
         Portal { wants_secret: self.wants_secret.clone(), ..portal }
+    }
+
+    /// The same portal, with an ISID of its own. It has a name of its own too, unless the name was given.
+    pub fn for_another_session(&self) -> Portal {
+        Portal { options: self.options.for_another_session(), ..self.twin() }
+    }
+
+    /// The same portal, as it is reached from the local address `source`.
+    pub fn sent_from(&self, source: IpAddr) -> Portal {
+        let twin = self.twin();
+        Portal { options: Options { source: Some(source), ..twin.options }, ..twin }
+    }
+
+    pub fn options(&self) -> &Options {
+        &self.options
     }
 
     pub fn pumps_writes(&self) -> bool {
@@ -171,6 +190,25 @@ impl Portal {
 
     /// Logs in to `target`, or for discovery if there is none.
     async fn open_session(&self, target: Option<&str>) -> io::Result<Link> {
+        let Some(chap) = &self.options.chap else {
+            return self.open_session_with(&self.options, target).await;
+        };
+        let readings = chap.initiator.readings();
+        let mut outcome = Err(UNAUTHORIZED.into());
+        for (index, reading) in
+            readings.iter().enumerate().cycle().skip(self.reading.get()).take(readings.len())
+        {
+            let chap = Some(Chap { initiator: reading.clone(), ..chap.clone() });
+            outcome = self.open_session_with(&Options { chap, ..self.options.clone() }, target).await;
+            if !outcome.as_ref().is_err_and(|error| error.kind() == UNAUTHORIZED) {
+                self.reading.set(index);
+                break;
+            }
+        }
+        outcome
+    }
+
+    async fn open_session_with(&self, options: &Options, target: Option<&str>) -> io::Result<Link> {
         let (mut addresses, mut first_reached) = (self.addresses.borrow().clone(), None);
         for _ in 0..REDIRECTS_MAX {
             let (stream, reached) = connect(&addresses, self.options.source)
@@ -183,7 +221,7 @@ impl Portal {
             let mut link =
                 Link { stream, address, port, inbox, limits, cmd_sn: 1, max_cmd_sn: 0, exp_stat_sn: 0 };
             self.is_holding_login.set(true);
-            let outcome = self.negotiate(&mut link, target).await;
+            let outcome = self.negotiate(&mut link, options, target).await;
             self.is_holding_login.set(outcome.as_ref().is_err_and(|error| error.kind() == UNANSWERED));
             match outcome? {
                 Outcome::LoggedIn => {
@@ -196,8 +234,13 @@ impl Portal {
         Err(violation("the target redirects without end"))
     }
 
-    async fn negotiate(&self, link: &mut Link, target: Option<&str>) -> io::Result<Outcome> {
-        let mut negotiation = Negotiation::new(&self.options, target);
+    async fn negotiate(
+        &self,
+        link: &mut Link,
+        options: &Options,
+        target: Option<&str>,
+    ) -> io::Result<Outcome> {
+        let mut negotiation = Negotiation::new(options, target);
         let (mut present, mut keys, mut is_private) = (stage::SECURITY, negotiation.introduction(), false);
         for _ in 0..ROUNDS_MAX {
             let next = if present == stage::SECURITY { stage::OPERATIONAL } else { stage::FULL_FEATURE };

@@ -367,7 +367,10 @@ impl Path {
         }
         self.controller.set(controller);
         let read = async || link.ask(session.lun(), &keys::read_reservation()).await;
-        if session.fence.get() == Fence::ReliedOn && !session.find_reservation(read).await? {
+        let relies = || session.fence.get() == Fence::ReliedOn;
+        // LIO saves its registrations at each change, and would leave out a sentinel that has not been woken.
+        let may_change = session.may_lose_any_registration() && session.standing.borrow().needs_admission();
+        if (relies() || may_change) && !session.find_reservation(read).await? && relies() {
             session.fence.set(Fence::Lost);
             session.update();
             return Ok(None);

@@ -10,7 +10,7 @@ use crate::session::Session;
 use crate::vendor::Vendor;
 use crate::wire::framing::SEGMENT_BYTES_MAX;
 use crate::wire::number;
-use crate::wire::scsi::{Cdb, action, encode_lun, op};
+use crate::wire::scsi::{Cdb, HAS_UNIT_RESET, action, encode_lun, op};
 use crate::{Error, Result, SECTOR_BYTES};
 
 /// Unmapping more than this in one command could keep an array busy past the command's timeout.
@@ -49,6 +49,15 @@ async fn inquire(session: &Session, lun: u64) -> Result<Bytes> {
     ask(session, lun, Cdb::new(op::INQUIRY, 0).with(3, 2, 36), 36).await
 }
 
+async fn ask_limits(session: &Session, lun: u64) -> Result<Bytes> {
+    const BLOCK_LIMITS_PAGE: u64 = 0xb0;
+    let cdb = Cdb::new(op::INQUIRY, 1).with(2, 1, BLOCK_LIMITS_PAGE).with(3, 2, 64);
+    match ask(session, lun, cdb, 64).await {
+        Err(Error::Rejected(_)) => Ok(Bytes::new()),
+        other => other,
+    }
+}
+
 async fn ask_capacity(session: &Session, lun: u64) -> Result<Bytes> {
     ask(session, lun, Cdb::new(op::SERVICE_ACTION_IN, action::READ_CAPACITY_16).with(10, 4, 32), 32).await
 }
@@ -80,14 +89,9 @@ pub(crate) async fn identify(session: &Session, lun: Option<u16>) -> Result<()> 
 impl Unit {
     /// Describes the unit that the session has [identified](identify).
     pub async fn probe(session: &Session) -> Result<Unit> {
-        const BLOCK_LIMITS_PAGE: u64 = 0xb0;
         let lun = session.lun();
         let capacity_bytes = read_capacity(session, lun).await?.into();
-        let cdb = Cdb::new(op::INQUIRY, 1).with(2, 1, BLOCK_LIMITS_PAGE).with(3, 2, 64);
-        let limits = match ask(session, lun, cdb, 64).await {
-            Err(Error::Rejected(_)) => Bytes::new(),
-            other => other?,
-        };
+        let limits = ask_limits(session, lun).await?;
         session.vendor.set(Vendor::of(&inquire(session, lun).await?));
         Ok(Unit {
             lun,
@@ -151,6 +155,29 @@ pub(crate) async fn is_thin_behind_a_volatile_cache(session: &Session, lun: u64)
     match ask(session, lun, cdb, 64).await {
         Err(Error::Rejected(_)) => Ok(None),
         page => Ok(Some(number(&page?, 6, 1) & (VOLATILE | NON_VOLATILE) == VOLATILE)),
+    }
+}
+
+/// Whether a disk of LIO's is a `fileio` store with its write cache on. That drops the result of a FUA write's sync.
+///
+/// targetcli has the store's name stand for the product. A `fileio` is then known by the most that it moves in one command.
+pub(crate) async fn is_lios_fileio_with_a_cache(session: &Session) -> Result<bool> {
+    const FILEIO_TRANSFER_BYTES: u64 = 8 << 20;
+    let lun = session.lun();
+    let is_fileio = match inquire(session, lun).await?.get(16..32).map(<[u8]>::trim_ascii) {
+        Some(b"FILEIO") => true,
+        Some(b"IBLOCK") => false,
+        _ => number(&ask_limits(session, lun).await?, 8, 4) * SECTOR_BYTES as u64 == FILEIO_TRANSFER_BYTES,
+    };
+    Ok(is_fileio && Caching::probe(session, lun).await?.may_cache_writes)
+}
+
+/// Whether the disk says that it has LOGICAL UNIT RESET. `None` if it does not list its task management functions.
+pub(crate) async fn claims_resets(session: &Session) -> Result<Option<bool>> {
+    let cdb = Cdb::new(op::MAINTENANCE_IN, action::REPORT_TASK_MANAGEMENT).with(6, 4, 4);
+    match ask(session, session.lun(), cdb, 4).await {
+        Err(Error::Rejected(_) | Error::Fenced) => Ok(None),
+        functions => Ok(functions?.first().map(|functions| functions & HAS_UNIT_RESET != 0)),
     }
 }
 

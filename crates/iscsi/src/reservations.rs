@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_device::{Capabilities, DrainMark, Fencing, Witness};
+use allmend_device::{Capabilities, DrainMark, Elsewhere, Fencing, Witness};
 use async_trait::async_trait;
 use bytes::Bytes;
 
@@ -19,6 +19,9 @@ use crate::{Error, Preempt, Result, keys, reinstate};
 
 /// How long the other paths are given to be registered, once the first is.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A drain changes the key of its path twice, and a RESERVE that crosses either change names the wrong one.
+const RESERVE_TRIES: u32 = 4;
 
 #[async_trait(?Send)]
 impl Fencing for Initiator {
@@ -119,7 +122,14 @@ impl Fencing for Initiator {
     }
 
     async fn reserve(&self) -> Result<()> {
-        self.send(keys::reserve(self.key()?)).await.result.map(drop)
+        let reserve = async || self.send(keys::reserve(self.key()?)).await.result.map(drop);
+        for _ in 1..RESERVE_TRIES {
+            match reserve().await {
+                Err(Error::Fenced) if self.shared.session.0.has_several_paths() => {}
+                outcome => return outcome,
+            }
+        }
+        reserve().await
     }
 
     async fn anchor_reservation(&self, sentinel_key: u64) -> Result<()> {
@@ -146,7 +156,11 @@ impl Fencing for Initiator {
     }
 
     fn heed(&self, witness: &Rc<Witness>) {
-        self.shared.session.0.heed(witness);
+        self.shared.session.0.heed(witness, None);
+    }
+
+    fn heed_elsewhere(&self, witness: &Rc<Witness>, place: Elsewhere) {
+        self.shared.session.0.heed(witness, Some(place));
     }
 
     fn has_been_put_back(&self) -> bool {
@@ -154,7 +168,11 @@ impl Fencing for Initiator {
     }
 
     fn keep_mark(&self, mark: &Rc<DrainMark>) {
-        self.shared.session.0.keep_mark(mark, self.shared.unit.durability);
+        self.shared.session.0.keep_mark(mark, self.shared.unit.durability, None);
+    }
+
+    fn keep_mark_elsewhere(&self, mark: &Rc<DrainMark>, lun: usize, place: Elsewhere) {
+        self.shared.session.0.keep_mark(mark, self.shared.unit.durability, Some((lun, place)));
     }
 
     async fn capabilities(&self) -> Result<Capabilities> {

@@ -9,10 +9,9 @@
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_device::Witness;
 use allmend_env::Instant;
 use bytes::Bytes;
 use tokio::sync::Notify;
@@ -27,6 +26,7 @@ use crate::queue::{Command, Effect, Lane, Reply, Request};
 use crate::registrar::Standing;
 use crate::reset::Resets;
 use crate::vendor::Vendor;
+use crate::vetting::Heeded;
 use crate::wire::scsi::{Sense, sense_key, status};
 use crate::{Error, Stats, keys};
 
@@ -72,6 +72,8 @@ pub(crate) struct Session {
     pub lost_writes: LostWrites,
     /// How many reads and writes have succeeded.
     pub transfers: Cell<u64>,
+    /// When the newest of those was sent.
+    pub served_at: Cell<Instant>,
     /// Until when nothing more is logged of commands that are turned away.
     pub quiet_until: Cell<Instant>,
     /// The LUN's number, and what the first portal to answer said of it.
@@ -81,7 +83,7 @@ pub(crate) struct Session {
     /// The initiator names under which the disk has listed the sentinel.
     pub sentinel_names: RefCell<BTreeSet<String>>,
     pub standing: RefCell<Standing>,
-    pub witnesses: RefCell<Vec<Weak<Witness>>>,
+    pub witnesses: RefCell<Vec<Heeded>>,
     /// Whether one of those has shown that the disk was put back to a snapshot.
     pub was_put_back: Cell<bool>,
     /// Whether one that may be slow is being read. Plain writes wait for that.

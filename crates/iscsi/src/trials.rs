@@ -3,28 +3,31 @@
 //! The only write that is sent is a compare-and-write against random bytes. The disk checks its sender's rights like
 //! those of any write, and it can never match.
 
+use std::net::IpAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_device::{Doubt, Fencing, Finding, Trials, Verdict};
-use allmend_env::{now, random, sleep, timeout};
+use allmend_device::{Decoy, Doubt, Fencing, Finding, Login, OtherMachine, Trials, Verdict};
+use allmend_env::{now, random, sleep, spawn, timeout};
 use async_trait::async_trait;
 
 use crate::aside::Aside;
 use crate::disk::Initiator;
+use crate::login::{Portal, UNANSWERED};
 use crate::path::Path;
 use crate::queue::Request;
 use crate::vendor::Vendor;
 use crate::wire::scsi::{Cdb, op, sense_key};
-use crate::{Error, Options, Result, SECTOR_BYTES, keys, probe, reinstate};
+use crate::{Error, Options, Result, SECTOR_BYTES, keys, probe, reinstate, settings};
 
-const FLUSH: &str = "a cache that can be flushed when its storage is full";
 const SECOND_INITIATOR: &str = "room for a second initiator";
 const COMPARISON: &str = "a COMPARE AND WRITE that compares";
 const NAMES: &str = "a READ FULL STATUS that names each session";
 const PREEMPTION: &str = "a PREEMPT AND ABORT that shuts its victim out";
 const TAKEOVER: &str = "a login that ends another initiator's session";
-const RESET: &str = "LOGICAL UNIT RESET";
+const SECOND_ADDRESS: &str = "a login that ends a session from another address";
+
+const NO_LOGIN: &str = "It takes no second login. Let several initiators use the LUN at once";
 
 /// An array may refuse a login or a reset for a moment, as while it fails over.
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(1);
@@ -37,19 +40,37 @@ const DISTURBANCE: Duration = Duration::from_secs(5);
 
 #[async_trait(?Send)]
 impl Trials for Initiator {
-    async fn examine_cache(&self) -> Result<Finding> {
-        const RISK: &str = "If its storage runs out with writes in that cache, no dead node can be recovered";
-        let (session, lun) = (&self.shared.session.0, self.shared.unit.lun);
-        let verdict = match probe::is_thin_behind_a_volatile_cache(session, lun).await? {
-            Some(false) => Verdict::Met,
-            Some(true) => Verdict::Unmet(format!(
-                "The LUN is thin, and has a volatile write cache. {RISK}. Turn the cache off, or make the LUN thick"
-            )),
-            None => Verdict::Unknown(format!(
-                "The LUN is thin, and does not say whether its write cache is volatile. {RISK} until it has more"
-            )),
+    async fn examine_settings(&self) -> Result<Vec<Finding>> {
+        settings::examine(&self.shared).await
+    }
+
+    async fn try_beside_nodes(&self, other: &dyn OtherMachine, is_alone: bool) -> Result<Vec<Finding>> {
+        let mut findings = vec![Finding { need: NAMES, verdict: self.try_naming(None).await? }];
+        match self.open_decoy().await {
+            Some(decoy) => {
+                findings.push(Finding { need: PREEMPTION, verdict: try_preempting_nobody(&decoy).await });
+                findings.push(match self.try_takeover_by(other, &decoy).await? {
+                    Some(verdict) => Finding { need: SECOND_ADDRESS, verdict },
+                    None => Finding { need: TAKEOVER, verdict: self.try_own_takeover(&decoy).await? },
+                });
+            }
+            None => findings.push(Finding { need: TAKEOVER, verdict: Verdict::Unknown(NO_LOGIN.to_owned()) }),
+        }
+        if is_alone && probe::claims_resets(&self.shared.session.0).await?.is_none() {
+            let verdict = insist(async || self.try_reset().await).await?;
+            findings.push(Finding { need: settings::RESET, verdict });
+        }
+        Ok(findings)
+    }
+
+    async fn try_second_address(&self, source: IpAddr) -> Result<Finding> {
+        let verdict = match self.open_decoy().await {
+            Some(decoy) => self.try_takeover_by(&decoy.path().portal.sent_from(source), &decoy).await?,
+            None => None,
         };
-        Ok(Finding { need: FLUSH, verdict })
+        let unreached =
+            || Verdict::Unmet(format!("No login from {source} has reached it. Give another address"));
+        Ok(Finding { need: SECOND_ADDRESS, verdict: verdict.unwrap_or_else(unreached) })
     }
 
     async fn try_fence(&self, victim_key: u64, doubt: Doubt) -> Result<Vec<Finding>> {
@@ -66,8 +87,10 @@ impl Trials for Initiator {
             }
             if let Ok(findings) = attempt {
                 let mut findings = findings?;
-                findings
-                    .push(Finding { need: RESET, verdict: insist(async || self.try_reset().await).await? });
+                findings.push(Finding {
+                    need: settings::RESET,
+                    verdict: insist(async || self.try_reset().await).await?,
+                });
                 return Ok(findings);
             }
         }
@@ -93,6 +116,42 @@ impl Trials for Initiator {
         };
         let count = count.await;
         self.remove_key(key).await.and(count)
+    }
+}
+
+#[async_trait(?Send)]
+impl OtherMachine for Initiator {
+    async fn log_in_as(&self, decoy: &Decoy) -> Login {
+        // A login at any other target port would succeed too, and end nothing.
+        let mut paths = self.shared.session.0.all_paths().into_iter();
+        match paths.find(|path| path.is_up() && port_of(path) == decoy.port) {
+            Some(path) if decoy.source != self.shared.local_ip => {
+                let own_login = path.logins.get();
+                let login = path.portal.log_in_as(decoy).await;
+                // A disk that is restarting refuses everybody.
+                if path.is_in_login(own_login) { login } else { Login::NotTried }
+            }
+            _ => Login::NotTried,
+        }
+    }
+}
+
+#[async_trait(?Send)]
+impl OtherMachine for Portal {
+    async fn log_in_as(&self, decoy: &Decoy) -> Login {
+        use std::io::ErrorKind::{AddrNotAvailable, ConnectionRefused, TimedOut};
+        match self.posing_as(decoy.initiator_name.clone(), decoy.isid).log_in().await {
+            Ok(link) => {
+                spawn(link.log_out());
+                Login::Granted
+            }
+            Err(error)
+                if matches!(error.kind(), AddrNotAvailable | ConnectionRefused | TimedOut | UNANSWERED) =>
+            {
+                Login::NotTried
+            }
+            Err(error) => Login::Refused(error.to_string()),
+        }
     }
 }
 
@@ -134,13 +193,61 @@ impl Initiator {
         None
     }
 
+    /// A further session, which takes no registration. It has this node's name if that was given, as a fencer will need it.
+    async fn open_decoy(&self) -> Option<Aside> {
+        let session = &self.shared.session.0;
+        let carrier = || session.all_paths().into_iter().find(|path| session.is_carrier(path));
+        session.until(|| carrier().is_some() || session.has_given_up()).await;
+        let path = carrier()?;
+        Aside::open(session, &path, path.portal.for_another_session()).await
+    }
+
+    /// Has `other` log in under the name and ISID of `victim`, and looks whether its connection still answers. `None` if he
+    /// could not try.
+    async fn try_takeover_by(&self, other: &dyn OtherMachine, victim: &Aside) -> Result<Option<Verdict>> {
+        const RISK: &str = "so a dead node's last writes could land after its recovery";
+        let (path, ping) = (victim.path(), || Request::reading(Cdb::new(op::TEST_UNIT_READY, 0), 0));
+        let decoy = Decoy {
+            initiator_name: path.portal.options().initiator_name.clone(),
+            isid: path.portal.isid(),
+            port: port_of(path),
+            source: self.shared.local_ip,
+        };
+        let verdict = insist(async || {
+            let _ = victim.send(ping()).await;
+            let victims_login = path.logins.get();
+            victim.session().on_trial_until.set(now() + DISTURBANCE);
+            let login = other.log_in_as(&decoy).await;
+            if login == Login::NotTried {
+                return Ok(Verdict::Unknown(String::new()));
+            }
+            // The victim logs in again at once, which may end that login before it has been answered.
+            if !path.is_in_login(victims_login) || victim.ask(ping()).await.result == Err(Error::Closed) {
+                return Ok(Verdict::Met);
+            }
+            Ok(Verdict::Unmet(match login {
+                Login::Refused(why) => format!(
+                    "It refuses that login ({why}), {RISK}. Let each node log in under the others' names, from its own address"
+                ),
+                _ => format!("It lets the old session go on, {RISK}. Use another target"),
+            }))
+        });
+        Ok(Some(verdict.await?).filter(|verdict| !matches!(verdict, Verdict::Unknown(_))))
+    }
+
+    async fn try_own_takeover(&self, victim: &Aside) -> Result<Verdict> {
+        insist(async || {
+            let verdict = self.try_takeover_by(&victim.path().portal, victim).await?;
+            Ok(verdict.unwrap_or_else(|| Verdict::Unmet(NO_LOGIN.to_owned())))
+        })
+        .await
+    }
+
     async fn fence_made_up_initiator(&self, key: u64, doubt: Doubt) -> Result<Vec<Finding>> {
         let lacking = |why| Ok(vec![Finding { need: SECOND_INITIATOR, verdict: Verdict::Unmet(why) }]);
         let Some(MadeUp { aside: victim, has_own_name, may_register }) = self.make_up_initiator(0).await
         else {
-            return lacking(
-                "It takes no second login. Let several initiators use the LUN at once".to_owned(),
-            );
+            return lacking(NO_LOGIN.to_owned());
         };
         let verdict = match has_own_name {
             true => Verdict::Met,
@@ -155,12 +262,12 @@ impl Initiator {
             if let Err(error) = victim.send(keys::register(key)).await.result {
                 return lacking(format!("A second registration has failed: {error}"));
             }
-            let compared = judge(
+            let compared = Verdict::of(
                 try_write(&victim).await?,
                 "It refuses a registered initiator, or its sector always matches",
             );
             findings.push(Finding { need: COMPARISON, verdict: compared });
-            findings.push(Finding { need: NAMES, verdict: self.try_naming(victim.path()).await });
+            findings.push(Finding { need: NAMES, verdict: self.try_naming(Some(victim.path())).await? });
             if doubt == Doubt::WhatCanVary && self.shared.session.0.vendor.get() == Vendor::Allmend {
                 // It leaves by itself, so that the preemption finds nobody.
                 let _ = victim.send(keys::change_key(key, 0)).await;
@@ -168,29 +275,30 @@ impl Initiator {
             findings.push(Finding { need: PREEMPTION, verdict: self.try_preemption(&victim, key).await? });
             let _ = victim.send(keys::change_key(key, 0)).await;
         }
-        findings
-            .push(Finding { need: TAKEOVER, verdict: insist(async || try_takeover(&victim).await).await? });
+        findings.push(Finding { need: TAKEOVER, verdict: self.try_own_takeover(&victim).await? });
         Ok(findings)
     }
 
-    async fn try_naming(&self, path: &Path) -> Verdict {
-        let status = self.send(reinstate::read_full_status()).await.result.unwrap_or_default();
-        let is_named = reinstate::parse(&status).iter().any(|nexus| nexus.isid == path.portal.isid());
-        judge(
-            is_named,
+    /// Whether the disk names the registration of `path`, or without one, any.
+    async fn try_naming(&self, path: Option<&Path>) -> Result<Verdict> {
+        let status = match self.send(reinstate::read_full_status()).await.result {
+            Err(Error::Rejected(_)) => Default::default(),
+            status => status?,
+        };
+        let is_meant = |isid| path.is_none_or(|path| isid == path.portal.isid());
+        Ok(Verdict::of(
+            reinstate::parse(&status).iter().any(|nexus| is_meant(nexus.isid)),
             "A fencer must learn a dead node's name and ISID to end its session. Use a target that lists them",
-        )
+        ))
     }
 
     async fn try_preemption(&self, victim: &Aside, key: u64) -> Result<Verdict> {
         match self.remove_key(key).await {
-            Err(Error::Rejected(why)) => {
-                Ok(Verdict::Unmet(format!("It rejects the command ({why}). Use a target that has it")))
-            }
+            Err(Error::Rejected(why)) => Ok(lacks_preemption(&why)),
             Err(error) => Err(error),
             Ok(()) => {
                 let is_refused = victim.send(hopeless_swap()).await.result == Err(Error::Fenced);
-                Ok(judge(
+                Ok(Verdict::of(
                     is_refused,
                     "It takes the writes of an initiator that has been fenced. Use another target",
                 ))
@@ -215,24 +323,20 @@ impl Initiator {
     }
 }
 
-/// Logs in under the name and ISID of `victim`, and looks whether its connection still answers.
-async fn try_takeover(victim: &Aside) -> Result<Verdict> {
-    const RISK: &str = "so a dead node's last writes could land after its recovery";
-    let ping = || Request::reading(Cdb::new(op::TEST_UNIT_READY, 0), 0);
-    let _ = victim.send(ping()).await;
-    let (path, login) = (victim.path(), victim.path().logins.get());
-    victim.session().on_trial_until.set(now() + DISTURBANCE);
-    let link = path.portal.log_in().await;
-    // The victim logs in again at once, which may end our login before it has been answered.
-    if !path.is_in_login(login) || victim.ask(ping()).await.result == Err(Error::Closed) {
-        return Ok(Verdict::Met);
+fn port_of(path: &Path) -> (usize, Option<u16>) {
+    path.port.borrow().as_ref().map(|port| (port.group, port.relative)).unwrap_or_default()
+}
+
+/// A disk that has the command answers an `unregistered` sender with a conflict.
+async fn try_preempting_nobody(unregistered: &Aside) -> Verdict {
+    match keys::preempt(async |request| unregistered.send(request).await, 1, 2).await {
+        Err(Error::Rejected(why)) => lacks_preemption(&why),
+        _ => Verdict::Met,
     }
-    Ok(Verdict::Unmet(match link {
-        Ok(_) => format!("It lets the old session go on, {RISK}. Use another target"),
-        Err(error) => {
-            format!("It refuses that login ({error}), {RISK}. Let nodes log in under each other's names")
-        }
-    }))
+}
+
+fn lacks_preemption(why: &str) -> Verdict {
+    Verdict::Unmet(format!("It rejects the command ({why}). Use a target that has it"))
 }
 
 /// Whether the disk lets `initiator` write, and finds that the sector differs.
@@ -248,10 +352,6 @@ async fn try_write(initiator: &Aside) -> Result<bool> {
 fn hopeless_swap() -> Request {
     let noise = (0..2 * SECTOR_BYTES / 8).flat_map(|_| random().to_le_bytes());
     Request::writing(Cdb::on_sectors(op::COMPARE_AND_WRITE, 0, 1, 1), noise.collect())
-}
-
-fn judge(is_met: bool, otherwise: &str) -> Verdict {
-    if is_met { Verdict::Met } else { Verdict::Unmet(otherwise.to_owned()) }
 }
 
 /// Repeats `trial` while the disk's refusal may be a passing one.

@@ -10,7 +10,7 @@ use std::cell::Cell;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use allmend_device::{Testimony, Witness};
+use allmend_device::{Elsewhere, Testimony, Witness};
 use allmend_env::{reached, sleep, spawn};
 use bytes::Bytes;
 use futures::future::join_all;
@@ -26,6 +26,16 @@ use crate::{Error, Result, SECTOR_BYTES};
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A sector that says nothing is read this often, in case the fault is passing.
 const READINGS_MAX: usize = 4;
+
+/// A witness, and the disk on which it lies if that is another.
+#[derive(Clone)]
+pub(crate) struct Heeded(Weak<Witness>, Option<Elsewhere>);
+
+impl Heeded {
+    fn upgrade(&self) -> Option<Rc<Witness>> {
+        self.0.upgrade()
+    }
+}
 
 /// Whether a path has been vetted since it last needed to be.
 #[derive(Default)]
@@ -54,12 +64,12 @@ impl Session {
         path.vetting.has_passed() || self.witnesses().is_empty()
     }
 
-    pub fn heed(&self, witness: &Rc<Witness>) {
-        self.witnesses.borrow_mut().push(Rc::downgrade(witness));
+    pub fn heed(&self, witness: &Rc<Witness>, place: Option<Elsewhere>) {
+        self.witnesses.borrow_mut().push(Heeded(Rc::downgrade(witness), place));
     }
 
-    fn witnesses(&self) -> Vec<Weak<Witness>> {
-        self.witnesses.borrow_mut().retain(|witness| witness.strong_count() > 0);
+    fn witnesses(&self) -> Vec<Heeded> {
+        self.witnesses.borrow_mut().retain(|witness| witness.0.strong_count() > 0);
         self.witnesses.borrow().clone()
     }
 
@@ -74,14 +84,18 @@ impl Session {
     }
 
     /// What `witness` says, read on `path`. One that its owner has dropped meanwhile says nothing.
-    async fn hear(&self, path: Option<&Path>, witness: &Weak<Witness>) -> Result<Testimony> {
+    async fn hear(&self, path: Option<&Path>, witness: &Heeded) -> Result<Testimony> {
         for _ in 0..READINGS_MAX {
             // Another path may write the sector while this one reads it. Only what was durable before must show.
             let Some((offset, durable)) = witness.upgrade().map(|it| (it.offset.get(), it.durable.get()))
             else {
                 break;
             };
-            let sector = match self.read_sector(path, offset).await {
+            let sector = match &witness.1 {
+                Some(place) => place().ok_or(Error::Closed)?.read(offset, SECTOR_BYTES).await,
+                None => self.read_sector(path, offset).await,
+            };
+            let sector = match sector {
                 Err(Error::Closed) => return Err(Error::Closed),
                 sector => sector.unwrap_or_default(),
             };
@@ -143,7 +157,7 @@ impl Session {
     }
 
     /// Fences this session from within if one of `witnesses` has lost a durable write, and else lets its writes go on.
-    async fn look_for_rollback(self: Rc<Self>, witnesses: Vec<Weak<Witness>>) {
+    async fn look_for_rollback(self: Rc<Self>, witnesses: Vec<Heeded>) {
         for witness in &witnesses {
             if self.hear(None, witness).await == Ok(Testimony::RolledBack) {
                 // A node that has been recovered also finds its writes gone.

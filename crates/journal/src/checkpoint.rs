@@ -76,7 +76,7 @@ impl Shared {
         self.state.borrow_mut().unchecked_since = None;
         let (tail, lsn) = self.send_all_home().await?;
         failpoint("journal.checkpoint.before_tail").await;
-        self.ring.write_head(Head { stamp: self.stamp, tail: Some(tail) }).await?;
+        self.ring.write_head(Head { stamp: self.stamp, tail: Some(tail), ends: self.ends }).await?;
         failpoint("journal.checkpoint.after_tail").await;
         self.move_tail(tail, lsn);
         Ok(())
@@ -88,7 +88,7 @@ impl Shared {
         // Once this node has left, others may reuse whatever it has freed.
         self.until(&self.went_home, |state| !state.dirty.is_writing_forgotten(state.last_lsn)).await?;
         self.until(&self.made_room, |state| !state.reserve.is_tending).await?;
-        self.ring.write_head(Head { stamp: self.stamp, tail: None }).await?;
+        self.ring.write_head(Head { stamp: self.stamp, tail: None, ends: self.ends }).await?;
         self.state.borrow_mut().phase = Phase::Closed;
         self.move_tail(tail, lsn);
         Ok(())

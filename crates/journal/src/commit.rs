@@ -18,7 +18,7 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 
 use crate::state::{Shared, State, alarm};
-use crate::{Lsn, MAX_TRANSACTION_BLOCKS, MAX_TRANSACTION_FORGETS, Result};
+use crate::{Lsn, MAX_TRANSACTION_BLOCKS, MAX_TRANSACTION_FORGETS, Result, Ticket};
 
 const TRANSACTION_BYTES_MAX: usize =
     MAX_TRANSACTION_BLOCKS * BLOCK_RECORD_BYTES_MAX + MAX_TRANSACTION_FORGETS * FORGET_BYTES;
@@ -161,6 +161,7 @@ impl Shared {
         let state = &mut *self.state.borrow_mut();
         assert_eq!(commit.position, state.durable, "commits are acknowledged in order");
         self.ring.note_confirmed(commit.position, &commit.bytes);
+        self.observer.borrow().iter().for_each(|tell| tell(Ticket::new(self.stamp, commit.position)));
         state.durable += commit.bytes.len() as u64;
         state.durable_lsn = commit.last_lsn;
         state.stats.commits += 1;

@@ -15,7 +15,7 @@ use futures::FutureExt;
 
 use crate::ring::Ring;
 use crate::state::{Phase, Shared, State, Stats};
-use crate::{Config, Cover, Error, MAX_TRANSACTION_BLOCKS, MAX_TRANSACTION_FORGETS, Result};
+use crate::{Config, Cover, Error, MAX_TRANSACTION_BLOCKS, MAX_TRANSACTION_FORGETS, Result, Ticket};
 
 /// The number of a transaction in its journal, counted from one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -70,10 +70,11 @@ impl Journal {
         let ring = Ring::new(disk, &superblock, me.slot);
         ring.last_commit.show_to(ring.disk.raw());
         let stamp = Stamp::new(superblock.volume, me, allmend_env::random());
+        let ends = ring.read_ends().await?;
         failpoint("journal.open.before_head").await;
-        ring.write_head(Head { stamp, tail: Some(0) }).await?;
+        ring.write_head(Head { stamp, tail: Some(0), ends }).await?;
         failpoint("journal.open.after_head").await;
-        let shared = Rc::new(Shared::new(ring, stamp, config));
+        let shared = Rc::new(Shared::new(ring, stamp, ends, config));
         shared.spawn(shared.clone().run_commits());
         shared.spawn(shared.clone().run_checkpoints());
         Ok(Self(Rc::new(Handle(shared))))
@@ -157,6 +158,21 @@ impl Journal {
     /// Whether the transactions up to `lsn` would survive a crash.
     pub fn is_durable(&self, lsn: Lsn) -> bool {
         self.state().durable_lsn >= lsn
+    }
+
+    /// The commit that a transaction will be in, if it is appended in this turn.
+    pub fn ticket(&self) -> Ticket {
+        Ticket::new(self.shared().stamp, self.state().open)
+    }
+
+    /// Has `tell` called with each commit that the disk confirms, before any caller learns of it. It must not use the journal.
+    pub fn on_commit(&self, tell: impl Fn(Ticket) + 'static) {
+        self.shared().observer.replace(Some(Box::new(tell)));
+    }
+
+    /// Whether `ticket` is this journal's, and its commit is durable.
+    pub fn has_landed(&self, ticket: Ticket) -> bool {
+        ticket.nonce == self.shared().stamp.nonce() && ticket.position < self.state().durable
     }
 
     /// Commits the transactions up to `lsn` without delay, and waits until they are durable.

@@ -3,7 +3,7 @@
 //! A change goes into memory (`dirty`), from there into the ring in a group commit (`commit`), and later
 //! to its block's home (`home`), after which the ring's tail moves on (`checkpoint`). Before a lock is
 //! given away, its blocks go home and a record says so (`release`). If the node dies, another reads the
-//! ring (`reader`) and finishes the job (`replay`).
+//! ring (`reader`) and finishes the job (`replay`), and leaves word of how far the commits went (`ticket`).
 //!
 //! These rules make a replay exact, however often it is repeated:
 //!
@@ -16,7 +16,7 @@
 //! Failpoints, all beginning `journal.`: `open.{before,after}_head`, `commit.{before,after}_write`,
 //! `home.{before,after}_write`, `checkpoint.{begin,before_tail,after_tail}`,
 //! `release.{before_home,before_record,after_record}`,
-//! `replay.{begin,after_read,before_write,after_write,before_close,after_close}`.
+//! `replay.{begin,after_read,before_write,after_write,leave_end,before_close,after_close}`.
 
 mod checkpoint;
 mod commit;
@@ -36,6 +36,7 @@ mod ring;
 mod salvage;
 mod scan;
 mod state;
+mod ticket;
 mod unmap;
 
 pub use config::Config;
@@ -49,6 +50,7 @@ pub use ring::{discard, format_disk, format_slots, unmap_if_closed};
 pub use salvage::{Salvage, salvage};
 pub use scan::{Summary, scan};
 pub use state::Stats;
+pub use ticket::{Ticket, look_up};
 
 /// The most blocks that one transaction may create or write.
 pub const MAX_TRANSACTION_BLOCKS: usize = 120;

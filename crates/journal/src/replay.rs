@@ -84,7 +84,11 @@ async fn replay_if(
             continue;
         }
         failpoint("journal.replay.before_close").await;
-        ring.write_head(Head { tail: None, ..pass.head }).await?;
+        let ends = match allmend_env::is_skipped("journal.replay.leave_end") {
+            true => pass.head.ends,
+            false => pass.head.ends.with(pass.head.stamp, pass.free.start),
+        };
+        ring.write_head(Head { tail: None, ends, ..pass.head }).await?;
         failpoint("journal.replay.after_close").await;
         return Ok(replayed);
     }

@@ -10,7 +10,7 @@ use allmend_cluster::{
 };
 use allmend_device::{Disk, Error as DiskError};
 use allmend_env::sleep;
-use allmend_format::record::Head;
+use allmend_format::record::{Ends, Head};
 use allmend_format::{BLOCK_BYTES, SECTOR_BYTES, SealKey, Slot, Superblock, VolumeId};
 use bytes::Bytes;
 
@@ -77,6 +77,14 @@ impl Ring {
     #[allmend_env::boxed]
     pub async fn read_head(&self) -> Result<Head> {
         self.find_head().await?.map_err(|_| Error::DamagedHead(self.slot))
+    }
+
+    /// What the head says of the slot's earlier journals. One that is damaged says nothing, and is about to be replaced.
+    pub async fn read_ends(&self) -> Result<Ends> {
+        match self.read_head().await {
+            Err(Error::DamagedHead(_) | Error::Unsteady(_)) => Ok(Ends::default()),
+            head => Ok(head?.ends),
+        }
     }
 
     /// The head or its copy. If neither is to be had, the places of those that the disk cannot read.

@@ -36,7 +36,7 @@ pub struct Salvage {
 pub async fn salvage(disk: &Disk, superblock: &Superblock, slot: Slot) -> Result<Salvage> {
     let ring = Ring::private(disk, superblock, slot);
     let (stamp, mut from) = match ring.find_head().await? {
-        Ok(Head { stamp, tail: Some(tail) }) => (stamp, tail),
+        Ok(Head { stamp, tail: Some(tail), .. }) => (stamp, tail),
         head => return Ok(Salvage { unreadable: head.err().unwrap_or_default(), ..Salvage::default() }),
     };
     let (mut images, mut salvage) = (Images::unbounded(ring.volume), Salvage::default());

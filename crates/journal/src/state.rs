@@ -6,7 +6,7 @@
 use std::cell::{Cell, RefCell};
 
 use allmend_env::Instant;
-use allmend_format::record::Stamp;
+use allmend_format::record::{Ends, Stamp};
 use serde::Serialize;
 use tokio::sync::Notify;
 
@@ -93,6 +93,8 @@ impl State {
 pub(crate) struct Shared {
     pub ring: Ring,
     pub stamp: Stamp,
+    /// What each write of the head hands on.
+    pub ends: Ends,
     pub config: Config,
     pub state: RefCell<State>,
     /// Wakes the task that commits.
@@ -116,15 +118,21 @@ pub(crate) struct Shared {
     pub warned_at: Cell<Option<Instant>>,
     /// The sum of all promises.
     pub promised_bytes: Cell<u64>,
+    /// Hears of each commit that the disk has confirmed.
+    pub observer: RefCell<Option<Observer>>,
 }
 
+type Observer = Box<dyn Fn(crate::Ticket)>;
+
 impl Shared {
-    pub fn new(ring: Ring, stamp: Stamp, config: Config) -> Self {
+    pub fn new(ring: Ring, stamp: Stamp, ends: Ends, config: Config) -> Self {
         Self {
             ring,
             stamp,
+            ends,
             config,
             state: RefCell::default(),
+            observer: RefCell::default(),
             commit_wanted: Notify::new(),
             checkpoint_wanted: Notify::new(),
             committed: Notify::new(),

@@ -79,7 +79,7 @@ pub(crate) fn adopt(state: &mut State, standings: [Standing; 4]) {
         .zip(standings)
         .map(|(node, standing)| Member { node, standing, traits: Default::default() })
         .collect();
-    state.adopt(&View { number: state.post.placement.view_number + 1, members, lingering: Vec::new() });
+    state.adopt(&View { number: state.post.placement.view_number + 1, members, ..View::default() });
 }
 
 /// Takes one step with everything that is due, as if the disk and the holder answered at once.

@@ -56,6 +56,12 @@ impl Guard {
         self.node.with(|state| state.cache.void_reader(self.key).is_some())
     }
 
+    /// Whether a node may have died with this lock held exclusively, while another had it pinned. A no speaks only of the nodes
+    /// that the view still lists as [retained](allmend_cluster::View::retained). This sends nothing.
+    pub fn may_follow_dead_writer(&self) -> bool {
+        self.node.with(|state| state.cache.pinned_as_of(self.key).is_some())
+    }
+
     /// Marks the key as in use here, for as long as the pin lasts. Sends nothing.
     pub fn pin(&self) -> Pin {
         Pin::new(&self.node, self.key)

@@ -18,11 +18,6 @@ use crate::births::Watermarks;
 use crate::message;
 use crate::node::Node;
 
-pub(crate) const LET_GO: Channel = Channel(181);
-
-/// The version of the protocol that has brought this.
-const SINCE: u16 = 11;
-
 /// How long a keeper goes by what it has heard. No creator gets from withdrawing a watermark to using its serials again
 /// in anything like this time.
 const BELIEVED_FOR: Duration = Duration::from_secs(60);
@@ -31,9 +26,7 @@ const BELIEVED_FOR: Duration = Duration::from_secs(60);
 pub(crate) fn tell(node: &Node) {
     let Some((keepers, marks)) = node.with(|state| state.cache.births().take_let_go()) else { return };
     for keeper in keepers {
-        if node.cluster.protocol_with(keeper).is_some_and(|version| version >= SINCE) {
-            node.cluster.send(keeper, LET_GO, message::encode(&marks));
-        }
+        node.cluster.send(keeper, Channel::LetGo, message::encode(&marks));
     }
 }
 

@@ -6,7 +6,7 @@
 //! `takeover` moves a partition of the table when the view changes, or when it takes a detour (`route`).
 //!
 //! Everything rests on one invariant: **the current table of a partition lists at least what each
-//! member holds.** It may list more, which costs a question. `docs/locks.md` gives the argument.
+//! member holds.** It may list more, which costs a question. `crates/locks/README.md` gives the argument.
 
 mod births;
 mod cache;

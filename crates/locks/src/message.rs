@@ -29,7 +29,7 @@ pub(crate) struct Epoch {
     pub detour: u32,
 }
 
-/// Without a detour it travels as the bare number of its view, which is all that earlier releases know.
+/// Without a detour it travels as the bare number of its view.
 impl From<Epoch> for u128 {
     fn from(epoch: Epoch) -> Self {
         Self::from(epoch.detour) << 64 | Self::from(epoch.view)
@@ -115,6 +115,8 @@ pub(crate) enum ToHolder {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Grant {
     pub mode: Mode,
+    /// For a writer, whether another node may have the key pinned. For a reader, whether that may have been so under a writer
+    /// that has died (`lingering::may_have_had_writer`). Older keepers tell every reader yes.
     pub pinned_elsewhere: bool,
     /// The nodes whose shared locks an exclusive grant has passed, because their leases were void.
     pub void_readers: Vec<NodeId>,

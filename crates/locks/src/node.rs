@@ -21,9 +21,6 @@ use crate::roll_call::{self, RollCall};
 use crate::state::State;
 use crate::{Config, Holder, Wait, let_go, takeover, upkeep};
 
-const MESSAGES: Channel = Channel(8);
-const CALLS: Channel = Channel(9);
-
 /// How long a lazy message may wait. Requests are also repeated after so many ticks.
 const TICK: Duration = Duration::from_millis(25);
 
@@ -107,17 +104,17 @@ impl Node {
         let weak = Rc::downgrade(&node);
         node.cluster.on_void(move || weak.upgrade().iter().for_each(|node| node.catch_up()));
         let weak = Rc::downgrade(&node);
-        node.cluster.on_message(MESSAGES, move |from, batch| {
+        node.cluster.on_message(Channel::LockMessages, move |from, batch| {
             let Some(node) = weak.upgrade() else { return };
             node.with_newest_view(|state| state.receive(from, &batch));
             node.progress.notify_waiters();
         });
         let weak = Rc::downgrade(&node);
-        node.cluster.on_message(let_go::LET_GO, move |from, news| {
+        node.cluster.on_message(Channel::LetGo, move |from, news| {
             weak.upgrade().inspect(|node| let_go::hear(node, from, &news));
         });
         let weak = Rc::downgrade(&node);
-        node.cluster.serve(CALLS, move |from, call| {
+        node.cluster.serve(Channel::LockCalls, move |from, call| {
             let call = weak.upgrade().zip(postcard::from_bytes(&call).ok());
             let reply =
                 call.map_or(Either::Left(ready(Reply::Unable)), |(node, call)| node.answer(from, call));
@@ -225,7 +222,7 @@ impl Node {
             return Some(self.answer(to, call).await);
         }
         self.with(|state| state.post.stats.count_message(call.kind()));
-        let reply = self.cluster.call(to, CALLS, message::encode(&call)).await.ok()?;
+        let reply = self.cluster.call(to, Channel::LockCalls, message::encode(&call)).await.ok()?;
         Some(postcard::from_bytes(&reply).unwrap_or(Reply::Unable))
     }
 
@@ -264,7 +261,7 @@ impl Node {
                 (state.post.take_urgent(), state.post.take_probes(), state.cache.take_jobs(), takeovers)
             });
             let_go::tell(&self);
-            batches.into_iter().for_each(|(to, batch)| self.cluster.send(to, MESSAGES, batch));
+            batches.into_iter().for_each(|(to, batch)| self.cluster.send(to, Channel::LockMessages, batch));
             probes.into_iter().for_each(|node| self.cluster.suspect(node));
             for creator in self.with(|state| state.post.take_watermarks_to_fetch()) {
                 self.run(upkeep::fetch_watermarks(self.clone(), creator));

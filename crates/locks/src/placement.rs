@@ -4,8 +4,11 @@
 //! the three best that are active. So all nodes agree given the same view, and a change of view moves
 //! only the partitions of the nodes that came or went. The hashes are part of the protocol.
 //!
+//! A successor keeps nothing while its predecessor is retained. It is busy taking over, and the others are making up the calls
+//! that have waited for the recovery, so that is the worst time to stop its partitions for a move.
+//!
 //! Where nodes have named racks, the best node of each rack comes before the second best of any. A node that has
-//! named none is a rack by itself, so without racks this is the order that earlier releases use.
+//! named none is a rack by itself.
 
 use std::cmp::Reverse;
 use std::rc::Rc;
@@ -14,6 +17,7 @@ use allmend_cluster::{Member, Standing, View};
 use allmend_env::{Instant, now};
 use allmend_format::keepers::KEEPERS_MAX;
 use allmend_format::{NodeId, Rack};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -77,8 +81,12 @@ pub(crate) struct Placement {
     pub has_silent: bool,
     /// See [`View::lingering`].
     pub lingering: Vec<NodeId>,
+    /// See [`View::retained`].
+    pub retained: Vec<NodeId>,
     /// The dead nodes that rejoin, and when each was seen to go. One is dropped with the first view after [`REJOINING_TIME`].
     pub rejoining: Vec<(NodeId, Instant)>,
+    /// The members that may be keepers, sorted.
+    eligible: Vec<NodeId>,
     candidates: Rc<[Candidates]>,
 }
 
@@ -90,7 +98,9 @@ impl Placement {
             members: Vec::new(),
             has_silent: false,
             lingering: Vec::new(),
+            retained: Vec::new(),
             rejoining: Vec::new(),
+            eligible: Vec::new(),
             candidates: vec![Candidates::new(); partitions.into()].into(),
         }
     }
@@ -104,7 +114,9 @@ impl Placement {
             members,
             has_silent: view.members.iter().any(|member| member.standing.is_silent()),
             lingering: view.lingering.clone(),
+            retained: view.retained.clone(),
             rejoining: self.rejoining.clone(),
+            eligible: eligible_in(view),
             candidates: self.candidates.clone(),
         };
         next.rejoining.retain(|(_, since)| since.elapsed() < REJOINING_TIME);
@@ -113,18 +125,16 @@ impl Placement {
                 next.rejoining.push((*node, now()));
             }
         }
-        let active = view.members.iter().filter(|member| member.standing == Standing::Active);
-        let active = Vec::from_iter(active.map(|member| (member.node, member.traits.rack())));
-        let newcomers = Vec::from_iter(active.iter().copied().filter(|(node, _)| !self.is_active(*node)));
-        let has_lost_any = self.members().any(|node| self.is_active(node) && !next.is_active(node));
         // Most views of a recovery change no keeper.
-        if newcomers.is_empty() && !has_lost_any {
+        if next.eligible == self.eligible {
             return next;
         }
         let with_rack = |node: &NodeId| (*node, next.member(*node).and_then(|member| member.traits.rack()));
+        let eligible = Vec::from_iter(next.eligible.iter().map(with_rack));
+        let newcomers = Vec::from_iter(eligible.iter().copied().filter(|(node, _)| !self.is_eligible(*node)));
         let candidates = self.partitions().map(|partition| match &self.candidates[partition.index()] {
-            known if !known.iter().all(|node| next.is_active(*node)) => {
-                best(partition, active.iter().copied())
+            known if !known.iter().all(|node| next.is_eligible(*node)) => {
+                best(partition, eligible.iter().copied())
             }
             known if newcomers.is_empty() => Candidates::from_slice(known),
             known => best(partition, known.iter().map(with_rack).chain(newcomers.iter().copied())),
@@ -178,12 +188,21 @@ impl Placement {
         self.is_member(node) || self.remembered_dead().any(|dead| dead == node)
     }
 
+    /// Those that the view lists, so that every keeper remembers them.
+    pub(crate) fn listed_dead(&self) -> impl Iterator<Item = NodeId> {
+        self.lingering.iter().chain(&self.retained).copied()
+    }
+
     pub(crate) fn remembered_dead(&self) -> impl Iterator<Item = NodeId> {
-        self.lingering.iter().copied().chain(self.rejoining.iter().map(|(node, _)| *node))
+        self.listed_dead().chain(self.rejoining.iter().map(|(node, _)| *node))
     }
 
     pub(crate) fn is_active(&self, node: NodeId) -> bool {
         self.standing(node) == Some(Standing::Active)
+    }
+
+    fn is_eligible(&self, node: NodeId) -> bool {
+        self.eligible.binary_search(&node).is_ok()
     }
 
     /// Whether it can be expected to answer soon.
@@ -200,6 +219,14 @@ impl Placement {
     pub(crate) fn may_be_alive(&self, node: NodeId) -> bool {
         self.standing(node).is_some_and(|standing| standing != Standing::Expired)
     }
+}
+
+/// The active members, without the successors that are still taking over if the others are most, and are enough.
+fn eligible_in(view: &View) -> Vec<NodeId> {
+    let retained = FxHashSet::from_iter(view.retained.iter().map(|node| node.slot));
+    let active = Vec::from_iter(view.active());
+    let settled = Vec::from_iter(active.iter().copied().filter(|node| !retained.contains(&node.slot)));
+    if settled.len() >= CANDIDATES_MAX.max(active.len() / 2 + 1) { settled } else { active }
 }
 
 /// The `nodes` that come first for `partition`, in order. One that has dropped out of the list has five ahead of it
@@ -242,7 +269,21 @@ mod tests {
             standing: if active { Standing::Active } else { Standing::Suspect },
             traits: Default::default(),
         };
-        View { number: 1, members: (0..).zip(active).map(member).collect(), lingering: Vec::new() }
+        View { number: 1, members: (0..).zip(active).map(member).collect(), ..View::default() }
+    }
+
+    fn retaining(view: View, slots: impl IntoIterator<Item = bool>) -> View {
+        let slots = (0..).zip(slots).filter(|(_, is_retained)| *is_retained);
+        View { retained: slots.map(|(slot, _)| NodeId { slot: Slot(slot), generation: 0 }).collect(), ..view }
+    }
+
+    #[test]
+    fn a_successor_moves_no_partition_until_it_has_taken_over_unless_it_is_needed() {
+        let keepers = |view: View| Placement::empty(64).next(&view).candidates;
+        let without_first = keepers(view((0..8).map(|slot| slot > 0)));
+        assert_eq!(keepers(retaining(view([true; 8]), [true])), without_first);
+        assert_eq!(keepers(retaining(view([true; 8]), [true; 4])), keepers(view([true; 8])));
+        assert_eq!(keepers(retaining(view([true; 16]), [true; 8])), keepers(view([true; 16])));
     }
 
     proptest! {
@@ -250,6 +291,13 @@ mod tests {
         fn the_keepers_do_not_depend_on_which_views_were_skipped(views: [[bool; 8]; 3]) {
             let stepwise = views.iter().fold(Placement::empty(32), |before, active| before.next(&view(*active)));
             prop_assert_eq!(stepwise.candidates, Placement::empty(32).next(&view(views[2])).candidates);
+        }
+
+        #[test]
+        fn nor_does_it_while_successors_are_left_out(views: [([bool; 16], [[bool; 2]; 16]); 3]) {
+            let views = views.map(|(active, dice)| retaining(view(active), dice.map(|it| it == [true; 2])));
+            let stepwise = views.iter().fold(Placement::empty(32), |before, view| before.next(view));
+            prop_assert_eq!(stepwise.candidates, Placement::empty(32).next(&views[2]).candidates);
         }
 
         #[test]

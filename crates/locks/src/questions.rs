@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use allmend_env::{sleep, timeout};
-use allmend_format::{Feature, NodeId};
+use allmend_format::NodeId;
 use futures::future::{join, join_all};
 
 use crate::Key;
@@ -42,11 +42,8 @@ pub(crate) enum Age {
 }
 
 impl Node {
-    /// The other node that a `question` of protocol 10 names. It is asked only where every member knows it.
+    /// The other node that a `question` names.
     pub(crate) async fn ask_who(&self, question: fn(Key) -> Call, key: Key, age: Age) -> Option<NodeId> {
-        if !self.cluster.has_feature(Feature::Racks) {
-            return None;
-        }
         self.ask_keeper(question, key, age).await.pop().filter(|node| *node != self.cluster.me())
     }
 
@@ -76,9 +73,7 @@ impl Node {
             let _watched = Question::new(self, partition, None);
             let (route, keepers) = self.route(partition);
             let ask = async {
-                // Members of earlier releases do not know that question, and take no detours.
-                let confirms = age == Age::Current && self.cluster.has_feature(Feature::Racks);
-                let others = keepers.iter().skip(1).filter(|_| confirms);
+                let others = keepers.iter().skip(1).filter(|_| age == Age::Current);
                 let confirmations = join_all(others.map(|keeper| self.call(*keeper, Call::InUse(partition))));
                 let answer = async { self.call(*keepers.first()?, question(key)).await };
                 if let (Some(Reply::Pins(epoch, nodes)), confirmations) = join(answer, confirmations).await

@@ -123,7 +123,7 @@ pub(crate) async fn run(node: Rc<Node>) {
         overdue.extend(due.map(|(subject, _)| *subject));
         node.waits.ring_if(|| !questions.is_empty());
         drop(questions);
-        // Only then does every member understand a call and a detour.
+        // Only then may a detour be written on the disk.
         if node.cluster.has_feature(Feature::Racks) && roll_call.length() < ROUND_USELESS {
             give_verdicts(&node);
             overdue.iter().for_each(|(partition, _)| node.with(|state| state.avoid_slow_keepers(*partition)));

@@ -138,7 +138,7 @@ mod tests {
             let placement = Placement::empty(1).next(&View {
                 number: 1,
                 members: (0..100).map(member).collect(),
-                lingering: Vec::new(),
+                ..View::default()
             });
             let (partition, mut epoch, mut node) =
                 (Partition(0), Epoch { view: 1, detour: 0 }, Detours::default());

@@ -5,6 +5,7 @@
 //! this until it is asked, and answers without a lock and without waiting long for the disk, so it can be watched while it is stuck.
 
 mod capacity;
+mod causes;
 mod http;
 mod latency;
 mod metrics;

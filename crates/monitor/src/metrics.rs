@@ -65,6 +65,10 @@ const METRICS: &[(&str, &str, &str)] = &[
     ("disk_commands_total", "/disk/commands", "Commands to the disk."),
     ("disk_read_bytes_total", "/disk/read_bytes", "Bytes read from the disk."),
     ("disk_written_bytes_total", "/disk/written_bytes", "Bytes written to the disk."),
+    ("disk_small_reads_total", "/disk/read_latency/count", "Reads of up to 64 KiB, heartbeats included."),
+    ("disk_small_read_seconds_total", "/disk/read_latency/seconds", "The time that they took."),
+    ("disk_small_writes_total", "/disk/write_latency/count", "Writes of up to 64 KiB, heartbeats included."),
+    ("disk_small_write_seconds_total", "/disk/write_latency/seconds", "The time that they took to become durable."),
     ("disk_full_total", "/disk/refusals_for_space", "Commands that a thin disk refused for lack of storage."),
     ("disk_retries_total", "/disk/retries", "Commands that had to be sent again."),
     ("disk_reconnects_total", "/disk/reconnects", "Logins to the disk after a path's first."),
@@ -72,6 +76,13 @@ const METRICS: &[(&str, &str, &str)] = &[
     ("disk_resets_total", "/disk/resets", "Times that this node reset the disk, to prove that a fenced path's writes had ended."),
     ("disk_paths", "/node/paths", "The paths to the disk that this node knows."),
     ("disk_paths_ready", "/node/ready_paths", "Those that carry commands, or stand by to."),
+    ("lun_commands_total{lun}", "/luns/commands", "Commands for each of the volume's LUNs."),
+    ("lun_read_bytes_total{lun}", "/luns/read_bytes", "Bytes read from it."),
+    ("lun_written_bytes_total{lun}", "/luns/written_bytes", "Bytes written to it."),
+    ("lun_small_reads_total{lun}", "/luns/read_latency_count", "Its reads of up to 64 KiB."),
+    ("lun_small_read_seconds_total{lun}", "/luns/read_latency_seconds", "The time that they took."),
+    ("lun_small_writes_total{lun}", "/luns/write_latency_count", "Its writes of up to 64 KiB."),
+    ("lun_small_write_seconds_total{lun}", "/luns/write_latency_seconds", "The time that they took to become durable."),
     ("disk_path_active{portal}", "/node/active_paths", "Whether the path carries commands."),
 ];
 
@@ -110,6 +121,28 @@ pub(crate) fn of_quotas(quotas: &[QuotaReport], shows_paths: bool) -> Value {
         "bytes_limit": by_path(QuotaReport::bytes_limit),
         "files_limit": by_path(|quota| quota.limits.files),
     })
+}
+
+/// The figures of each LUN, by its index. `disk` has those of all.
+pub(crate) fn of_luns(disk: &Value) -> Value {
+    const FIGURES: [&str; 7] = [
+        "commands",
+        "read_bytes",
+        "written_bytes",
+        "read_latency/count",
+        "read_latency/seconds",
+        "write_latency/count",
+        "write_latency/seconds",
+    ];
+    let luns =
+        disk["luns"].as_array().filter(|luns| !luns.is_empty()).map_or(std::slice::from_ref(disk), |it| it);
+    let by_lun = |figure: &str| {
+        let of = |(index, lun): (usize, &Value)| {
+            Some((index.to_string(), lun.pointer(&format!("/{figure}"))?.clone()))
+        };
+        (figure.replace('/', "_"), Value::from_iter(luns.iter().enumerate().filter_map(of)))
+    };
+    Value::from_iter(FIGURES.map(by_lun))
 }
 
 /// As the value of a label.

@@ -14,7 +14,7 @@ use allmend_format::{NodeId, Superblock};
 use futures::future::join_all;
 
 use crate::picture::{Gone, Sighting};
-use crate::report::{REPORT, Report};
+use crate::report::Report;
 use crate::{Capacity, Picture};
 
 const NODE_PATIENCE: Duration = Duration::from_secs(1);
@@ -91,6 +91,6 @@ async fn ask(
         Some(visit) => visit,
         None => Visit::open(superblock, node, slot.address.ok_or(io::ErrorKind::NotFound)?).await?,
     };
-    let report = serde_json::from_slice(&visit.ask(REPORT, &[]).await?)?;
+    let report = serde_json::from_slice(&visit.ask(allmend_cluster::Channel::Report, &[]).await?)?;
     Ok((visit, report))
 }

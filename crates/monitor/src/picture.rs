@@ -9,6 +9,7 @@ use serde::Serialize;
 use serde_json::Value;
 
 use crate::Capacity;
+use crate::causes::Causes;
 use crate::latency::Latencies;
 use crate::report::{Hot, Job, Report, Waiting};
 
@@ -85,6 +86,14 @@ pub(crate) struct Load {
     pub p99_seconds: Option<f64>,
     pub read_bytes_per_second: f64,
     pub written_bytes_per_second: f64,
+    /// The mean time of a small read from the disk. `None` if none has ended.
+    pub disk_read_seconds: Option<f64>,
+    /// The same for a write.
+    pub disk_write_seconds: Option<f64>,
+    /// The mean number of calls that wait, by cause.
+    pub calls_waiting_for: Causes,
+    /// Both times for each LUN, if there are several.
+    pub lun_seconds: Vec<[Option<f64>; 2]>,
     pub lock_waits_per_second: f64,
     pub waiting: f64,
     pub commits_per_second: f64,
@@ -238,12 +247,23 @@ impl Node {
 impl Load {
     fn between(earlier: &Value, stats: &Value) -> Self {
         let gauge = |pointer| stats.pointer(pointer).map_or(0.0, total);
+        let mean = |latency: &str| {
+            let rate = |field| rate(earlier, stats, &format!("/disk/{latency}/{field}"));
+            Some(rate("seconds") / rate("count")).filter(|mean| mean.is_finite())
+        };
+        let waiting = |cause| rate(earlier, stats, &format!("/node/waited_seconds/{cause}"));
+        let luns = 0..stats["disk"]["luns"].as_array().map_or(0, Vec::len);
+        let of_lun = |lun| ["read", "write"].map(|kind| mean(&format!("luns/{lun}/{kind}_latency")));
         let rate = |pointer| rate(earlier, stats, pointer);
         Self {
+            calls_waiting_for: Causes::from_fn(waiting),
             calls_per_second: rate("/fuse/calls"),
             p99_seconds: Latencies::of(stats).p99_since(&Latencies::of(earlier)),
             read_bytes_per_second: rate("/disk/read_bytes"),
             written_bytes_per_second: rate("/disk/written_bytes"),
+            disk_read_seconds: mean("read_latency"),
+            disk_write_seconds: mean("write_latency"),
+            lun_seconds: luns.map(of_lun).collect(),
             lock_waits_per_second: rate("/locks/waits"),
             waiting: gauge("/node/waiting"),
             commits_per_second: rate("/journal/commits"),

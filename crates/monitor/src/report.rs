@@ -15,10 +15,9 @@ use futures::future::{LocalBoxFuture, Shared};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use crate::causes::Sampler;
 use crate::polled::Polled;
 use crate::{Capacity, http, metrics};
-
-pub(crate) const REPORT: Channel = Channel(64);
 
 /// The most waits, and the most hot locks, in one report.
 const LISTED_MAX: usize = 20;
@@ -100,6 +99,7 @@ pub struct Reporter {
     fs: Weak<Fs>,
     stats: Box<dyn Fn() -> Value>,
     take_jobs: Box<dyn Fn() -> Jobs>,
+    sampler: Rc<Sampler>,
     mounted: Instant,
     /// When the last window ended, and what was hot and busy in it.
     heat: RefCell<(Instant, Vec<Hot>, Shared<Jobs>)>,
@@ -109,23 +109,26 @@ pub struct Reporter {
 
 impl Reporter {
     /// Starts to answer `allmend top`. `stats` gives the counters of every layer, and `take_jobs` the busiest since its last call.
+    /// `calls` is how many requests are in progress.
     pub fn start(
         fs: &Rc<Fs>,
         stats: impl Fn() -> Value + 'static,
         take_jobs: impl Fn() -> Jobs + 'static,
+        calls: impl Fn() -> usize + 'static,
     ) -> Rc<Self> {
         let heat = RefCell::new((now(), Vec::new(), std::future::ready(Value::Null).boxed_local().shared()));
         let reporter = Rc::new(Self {
             fs: Rc::downgrade(fs),
             stats: Box::new(stats),
             take_jobs: Box::new(take_jobs),
+            sampler: Sampler::new(fs, Box::new(calls)),
             mounted: now(),
             heat,
             capacity: Polled::new(CAPACITY_LIFE),
             quotas: Polled::new(QUOTAS_LIFE),
         });
         let this = reporter.clone();
-        fs.cluster().serve_visitors(REPORT, move |_| {
+        fs.cluster().serve_visitors(Channel::Report, move |_| {
             let report = this.fs.upgrade().map(|fs| this.report(&fs));
             let jobs = this.heat.borrow().2.clone();
             Box::pin(async move {
@@ -168,13 +171,9 @@ impl Reporter {
                 stalled: wait.stalled,
             })
         });
-        Report {
-            stats: self.stats(fs),
-            waits: waits.collect(),
-            hot: self.hot(fs),
-            jobs: Vec::new(),
-            alerts: alerts(),
-        }
+        let mut stats = self.stats(fs);
+        stats["node"]["waited_seconds"] = json!(self.sampler.watch());
+        Report { stats, waits: waits.collect(), hot: self.hot(fs), jobs: Vec::new(), alerts: alerts() }
     }
 
     fn stats(&self, fs: &Fs) -> Value {
@@ -183,6 +182,7 @@ impl Reporter {
         let paths = fs.cluster().disk().stats().paths;
         let is_ready = |path: &&PathStatus| matches!(path.state, PathState::Active | PathState::Standby);
         let active = paths.iter().map(|path| (&path.portal, u8::from(path.state == PathState::Active)));
+        stats["luns"] = crate::metrics::of_luns(&stats["disk"]);
         stats["node"] = json!({
             "paths": paths.len(),
             "ready_paths": paths.iter().filter(is_ready).count(),

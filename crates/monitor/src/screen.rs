@@ -11,6 +11,7 @@ use ratatui::{DefaultTerminal, Frame};
 use tokio::sync::mpsc;
 
 use crate::Picture;
+use crate::causes::Causes;
 use crate::picture::{Gone, Load, Node, User, Wait};
 use crate::report::{Hot, Job, Subject};
 
@@ -22,6 +23,8 @@ const COLUMNS: usize = 78;
 const NAME_COLUMNS: usize = 10;
 const PAGE_ROWS: usize = 10;
 const LONG_WAIT_SECONDS: f64 = 1.0;
+/// An idle node's own work stays below this.
+const IDLE_CALLS: f64 = 0.02;
 
 struct Table {
     title: &'static str,
@@ -98,7 +101,7 @@ fn draw(frame: &mut Frame, picture: &Picture, first_node: usize) {
     let of_users =
         if frame.area().height < USERS_FROM_HEIGHT { Constraint::Length(0) } else { height(&users) };
     let heights =
-        [Constraint::Length(2), Constraint::Fill(1), of_users, height(&jobs), height(&hot), height(&waits)];
+        [Constraint::Length(4), Constraint::Fill(1), of_users, height(&jobs), height(&hot), height(&waits)];
     let [top, areas @ ..] = Layout::vertical(heights).areas::<6>(frame.area());
     let lines = summary(picture).map(|text| line(text, picture.trouble.is_some()).bold());
     frame.render_widget(Paragraph::new(lines.to_vec()), top);
@@ -113,8 +116,8 @@ fn line(text: String, is_alarming: bool) -> Line<'static> {
     if is_alarming { Line::from(text).red() } else { Line::from(text) }
 }
 
-/// The two lines above the tables.
-fn summary(Picture { volume, trouble, nodes, gone, capacity, .. }: &Picture) -> [String; 2] {
+/// The lines above the tables.
+fn summary(Picture { volume, trouble, nodes, gone, capacity, .. }: &Picture) -> [String; 4] {
     let sum =
         |of: fn(&Load) -> f64| nodes.iter().flat_map(|node| &node.load).fold(0.0, |sum, it| sum + of(it));
     let load = format!(
@@ -126,7 +129,52 @@ fn summary(Picture { volume, trouble, nodes, gone, capacity, .. }: &Picture) -> 
         sum(|load| load.written_bytes_per_second) / 1e6,
     );
     let state = trouble.clone().or(capacity.map(|it| it.to_string())).unwrap_or("size unknown".to_owned());
-    [load, format!("volume {volume:.8}: {state}")]
+    [load, format!("volume {volume:.8}: {state}"), disk_latency(nodes), waiting(nodes)]
+}
+
+/// What the calls of all nodes wait for, the largest share first.
+fn waiting(nodes: &[Node]) -> String {
+    let loads = || nodes.iter().flat_map(|node| &node.load);
+    let mut causes = Causes::from_fn(|it| loads().map(|load| load.calls_waiting_for.get(it)).sum()).named();
+    causes.sort_by(|left, right| right.1.total_cmp(&left.1));
+    let calls: f64 = causes.iter().map(|(_, calls)| calls).sum();
+    if calls <= IDLE_CALLS * loads().count() as f64 {
+        return "waiting: hardly any call".to_owned();
+    }
+    let shares = causes.map(|(cause, share)| format!("{cause} {:.0}%", 100.0 * share / calls));
+    format!("waiting: {calls:.1} calls, for {}", shares.join(", "))
+}
+
+/// The median node's times show a slow array, and the slowest node's a bad link.
+fn disk_latency(nodes: &[Node]) -> String {
+    let sorted = |of: &dyn Fn(&Load) -> Option<f64>| {
+        let time = |node: &'_ Node| Some((1e3 * of(node.load.as_ref()?)?, name_cell(&node.name)));
+        let mut times: Vec<_> = nodes.iter().filter_map(time).collect();
+        times.sort_by(|left, right| left.0.total_cmp(&right.0));
+        times
+    };
+    let (reads, writes) = (sorted(&|load| load.disk_read_seconds), sorted(&|load| load.disk_write_seconds));
+    let median = |times: &[(f64, String)]| times.get(times.len().saturating_sub(1) / 2).map(|it| it.0);
+    let luns = nodes.iter().flat_map(|node| &node.load).map(|load| load.lun_seconds.len()).max().unwrap_or(0);
+    let of_lun = |lun: usize| {
+        let time = |kind: usize| median(&sorted(&|load| load.lun_seconds.get(lun)?[kind]));
+        let [read, write] = [0, 1].map(|kind| time(kind).map_or("-".to_owned(), |ms| format!("{ms:.1}")));
+        format!("{lun}: {read}/{write}")
+    };
+    match (median(&reads), median(&writes), writes.last()) {
+        (.., Some((worst, name))) if luns > 1 => format!(
+            "ms a read/write on LUN {}; slowest {} with {worst:.1}",
+            Vec::from_iter((0..luns).map(of_lun)).join(", "),
+            name.trim_end()
+        ),
+        (Some(read), Some(write), Some((worst, name))) => {
+            format!(
+                "disk: {read:.1} ms a read, {write:.1} ms a write; slowest {} with {worst:.1} ms",
+                name.trim_end()
+            )
+        }
+        _ => "disk: no node has timed a read and a write".to_owned(),
+    }
 }
 
 fn tables(Picture { nodes, gone, users, jobs, hot, waits, .. }: &Picture, job_rows_max: usize) -> [Table; 5] {

@@ -9,25 +9,29 @@
 //! - `session` is the loop that ties them together, on the node's one thread.
 
 mod apart;
+mod cachestat;
 mod callers;
 mod device;
+mod eviction;
 mod fanotify;
 mod mountpoint;
 mod polling;
+mod privileges;
 mod rejoin;
 mod session;
+mod survey;
 mod threads;
 mod watchdog;
 
 use allmend_fuse::{Mappings, Terms};
 
-pub use device::waker::main_of_waker;
-pub use mountpoint::audience::single_user_notice;
 pub use mountpoint::{Mount, MountTable, clear_dead, is_dead, seal_for_good, seal_if_empty};
+pub use privileges::expect_privileges;
 pub use rejoin::heir::Heir;
 pub use rejoin::link::{Care, Exit, Link};
 pub use rejoin::supervisor::Supervisor;
 pub use session::{Ending, Session, exit_after};
+pub use survey::{Finding, survey};
 
 /// How to mount.
 // Each switch is off unless `allmend mount` turns it on. Its gain, and why it is off, are beside its flag in
@@ -44,6 +48,8 @@ pub struct Options {
     pub no_exec: bool,
     /// Whether this machine's programs are kept from changing anything.
     pub read_only: bool,
+    /// Whether the node keeps them from that too, which no remount undoes. A successor goes by the mount that it finds.
+    pub refuses_changes: bool,
     /// Whether a node that unmounts by itself leaves the bare directory immutable until the next mount, in use or not.
     pub seals: bool,
     /// The directory of the volume to show, if not its root.
@@ -56,12 +62,14 @@ pub struct Options {
     pub oldest_kernel: bool,
     /// Whether files can be mapped shared and writable. A successor goes by the mount that it finds.
     pub writable_mappings: bool,
+    /// Whether changes may return before they are durable, if the mount ends with its node.
+    pub buffered: bool,
 }
 
 impl Options {
     /// What a new mount asks of its kernel.
     fn terms(&self) -> Terms {
-        let mappings = if self.writable_mappings { Mappings::Writable } else { Mappings::AsOffered };
+        let mappings = if self.writable_mappings { Mappings::Writable } else { Mappings::ReadOnly };
         Terms { oldest_kernel: self.oldest_kernel, mappings }
     }
 
@@ -90,4 +98,10 @@ pub fn request_timeout_setting() -> Option<&'static str> {
     let value = |name: &str| std::fs::read_to_string(format!("/proc/sys/{}", name.replace('.', "/")));
     let names = ["fs.fuse.max_request_timeout", "fs.fuse.default_request_timeout"];
     names.into_iter().find(|name| value(name).is_ok_and(|it| it.trim() != "0"))
+}
+
+/// Does the work of one of a node's short-lived processes and gives the exit code, if this one was started for that. Every program
+/// that mounts must begin with this.
+pub fn main_of_helper() -> Option<std::process::ExitCode> {
+    device::waker::main_of_waker().or_else(eviction::main_of_evictor)
 }

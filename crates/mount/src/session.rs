@@ -9,13 +9,14 @@ use std::path::Path;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use allmend_cluster::Stopped;
-use allmend_env::{Task, now, pause_for, spawn, timeout, yield_now};
+use allmend_env::{Task, now, pause_for, sleep_until, spawn, timeout, yield_now};
 use allmend_format::SECTOR_BYTES;
 use allmend_fs::Fs;
-use allmend_fuse::protocol::abi::InHeader;
+use allmend_fuse::protocol::abi::{InHeader, NodeId};
 use allmend_fuse::{Adapter, TURN, handshake};
 use bytes::Bytes;
 use zerocopy::FromBytes;
@@ -23,20 +24,25 @@ use zerocopy::FromBytes;
 use crate::Options;
 use crate::callers::procfs::Procfs;
 use crate::device::Device;
+use crate::device::board::PostedUser;
+use crate::device::held_pages::announce_lost_copies;
 use crate::device::probe::probe;
+use crate::eviction::evict;
 use crate::mountpoint::{Kind, Mountpoint};
 use crate::polling::Polling;
 use crate::rejoin::heir::Heir;
 use crate::rejoin::link::{Exit, Link};
 use crate::threads::{self, spawn_blocking};
 use crate::watchdog::Watchdog;
-use crate::watchdog::gate::Gate;
+use crate::watchdog::gate::{Gate, NEEDS_GATE};
 
 /// How long a leave waits for pages to be dropped after `umount -f`. That looks at other file systems too, which may hang.
 const DROPPING_MAX: Duration = Duration::from_secs(30);
 
 /// How long a node that is to be succeeded waits for the last call of its gate. It then ends as in a crash.
 const SHUTTING_MAX: Duration = Duration::from_secs(2);
+
+const SYNC_TRIAL_MAX: Duration = Duration::from_secs(2);
 
 const WATCHDOG_POLL: Duration = Duration::from_millis(100);
 
@@ -92,33 +98,32 @@ impl Session {
         let device = Rc::new(Device::new(fd, procfs, &mountpoint)?);
         let first_request = device.receive().await?.unwrap_or_default();
         let features = handshake(&*device, &first_request, terms)?;
+        announce_lost_copies(&features);
         let mut unanswered = Vec::new();
-        let gate = Gate::put_on(mountpoint.path(), &device, &mut unanswered).await.inspect_err(|error| {
-            tracing::info!(
-                "without fanotify ({error}), `sendfile` can find a file's old end while this node is paused"
-            );
-        });
+        let gate = match Gate::put_on(mountpoint.path(), &device, &mut unanswered).await {
+            Ok(gate) => Some(gate),
+            // Only a setting of the whole machine gives more groups.
+            Err(error) if error.raw_os_error() == Some(libc::EMFILE) => {
+                tracing::warn!(
+                    "without fanotify ({error}), `sendfile` can find a file's old end while this node is away; raise fs.fanotify.max_user_groups"
+                );
+                None
+            }
+            Err(error) => return Err(io::Error::other(format!("{NEEDS_GATE} ({error})"))),
+        };
         let watchdog = Watchdog::start(
             mountpoint.connection(),
             device.as_fd(),
             &device.board,
-            gate.ok(),
+            gate,
             fs.cluster(),
             options,
             link.as_deref().map(Link::relief),
-        );
-        if let (Some(_), Err(error)) = (&link, &watchdog) {
+        )
+        .map_err(|error| {
             let advice = "mount fusectl on /sys/fs/fuse/connections";
-            return Err(io::Error::other(format!(
-                "--rejoin needs a watchdog, which cannot start ({error}); {advice}"
-            )));
-        }
-        let watchdog = watchdog.inspect_err(|error| {
-            tracing::warn!(
-                "if killed, this node may linger ({error}), and its mappings may show old bytes; mount fusectl on \
-                 /sys/fs/fuse/connections"
-            );
-        });
+            io::Error::other(format!("a node needs a watchdog, which cannot start ({error}); {advice}"))
+        })?;
         if let Err(error) = mountpoint.set_readahead(READAHEAD_BYTES) {
             tracing::debug!("read-ahead stays at the kernel's default: {error}");
         }
@@ -129,16 +134,31 @@ impl Session {
             device.clone(),
             features,
         );
-        if let Some((link, watchdog)) = link.as_ref().zip(watchdog.as_ref().ok()) {
+        if options.refuses_changes {
+            adapter.refuse_changes();
+        }
+        if options.buffered {
+            adapter.buffer_changes();
+        }
+        if let Some(link) = &link {
             let gate = watchdog.gate.iter().map(|gate| gate.0.as_fd());
             let descriptors = Vec::from_iter([device.as_fd()].into_iter().chain(gate));
-            link.keep_tables((&adapter, &device), &mountpoint, None, &first_request, options).await?;
-            link.has_mounted(&adapter, &mountpoint, &first_request, options, &descriptors)?;
+            link.keep_tables((&adapter, &device), &mountpoint, None, options).await?;
+            link.has_mounted(&adapter, &mountpoint, &first_request, options, &descriptors).await?;
             link.begin_serving(&adapter);
         }
-        let (requests, mountpoint) =
-            (read_requests(&adapter, &device, unanswered), Arc::new(mountpoint.ready()));
-        Ok(Self { adapter, device, mountpoint, requests, watchdog: watchdog.ok(), link, is_inherited: false })
+        let requests = read_requests(&adapter, &device, unanswered);
+        try_sync(&adapter, &mountpoint).await;
+        let mountpoint = Arc::new(mountpoint.ready());
+        Ok(Self {
+            adapter,
+            device,
+            mountpoint,
+            requests,
+            watchdog: Some(watchdog),
+            link,
+            is_inherited: false,
+        })
     }
 
     /// Goes on with the mount of an earlier node. [`Session::serve`] must follow at once.
@@ -147,22 +167,22 @@ impl Session {
     #[allmend_env::boxed]
     pub async fn take_over(fs: Rc<Fs>, heir: Heir, options: &Options, link: Rc<Link>) -> io::Result<Self> {
         let _patience = fs.cluster().ask_for_patience().await;
-        heir.keep_ends().await?;
         let held = heir.held_requests();
-        let Heir { device, mountpoint, gate, features, first_request, root, tables, began, .. } = heir;
+        let Heir { device, mountpoint, gate, features, root, tables, began, .. } = heir;
         if features.maps_direct_files != options.writable_mappings {
             let how = if features.maps_direct_files { "with" } else { "without" };
             tracing::warn!(
                 "the mount goes on {how} --writable-mappings, as it began; only an unmount changes that"
             );
         }
+        announce_lost_copies(&features);
         let (connection, relief) = (mountpoint.connection(), Some(link.relief()));
         let watchdog =
             Watchdog::start(connection, device.as_fd(), &device.board, gate, fs.cluster(), options, relief)?;
         // To drop it would end the connection.
         let watchdog = ManuallyDrop::new(watchdog);
         let adapter = Adapter::showing(root, options.birth_times, fs, device.clone(), features);
-        link.keep_tables((&adapter, &device), &mountpoint, Some(tables), &first_request, options).await?;
+        link.keep_tables((&adapter, &device), &mountpoint, Some(tables), options).await?;
         let number = |request: &Bytes| Some(InHeader::read_from_prefix(request).ok()?.0.unique);
         let unanswered = Vec::from_iter(held.iter().filter_map(number));
         let requests = read_requests(&adapter, &device, held);
@@ -171,7 +191,11 @@ impl Session {
             reason = adapter.fs().stopped() => return Err(io::Error::other(reason)),
             outcome = adapter.take_over(&unanswered, began) => outcome.map_err(io::Error::other)?,
         };
+        if let Some(gate) = &watchdog.gate {
+            gate.take_over(&device, &adapter).await?;
+        }
         link.begin_serving(&adapter);
+        spawn(try_sync(&adapter, &mountpoint));
         let (mountpoint, watchdog) = (Arc::new(mountpoint.ready()), Some(ManuallyDrop::into_inner(watchdog)));
         Ok(Self { adapter, device, mountpoint, requests, watchdog, link: Some(link), is_inherited: true })
     }
@@ -180,6 +204,12 @@ impl Session {
     pub fn stats_reader(&self) -> impl Fn() -> serde_json::Value + use<> {
         let adapter = Rc::downgrade(&self.adapter);
         move || adapter.upgrade().map(|adapter| adapter.stats_with_users()).unwrap_or_default()
+    }
+
+    /// A way to [`Adapter::calls_in_progress`].
+    pub fn calls_reader(&self) -> impl Fn() -> usize + use<> {
+        let adapter = Rc::downgrade(&self.adapter);
+        move || adapter.upgrade().map_or(0, |adapter| adapter.calls_in_progress())
     }
 
     /// A way to [`Adapter::take_busiest_jobs`].
@@ -241,11 +271,10 @@ impl Session {
             let mut patience = pin!(futures::future::maybe_done(adapter.fs().cluster().ask_for_patience()));
             _ = futures::poll!(&mut patience);
             let (was_mounted, may_have_stores) = (!adapter.is_unmounted(), adapter.may_lack_stores());
-            if let Some(gate) = watchdog.as_ref().and_then(|it| it.gate.as_ref()).filter(|_| !was_mounted) {
-                // After `umount -f` nothing else keeps a `splice` from old pages and old ends.
-                gate.shut();
-            }
+            let shut_gate = || watchdog.iter().flat_map(|it| &it.gate).for_each(Gate::shut);
             if !was_mounted {
+                // After `umount -f` nothing else keeps a `splice` from old pages and old ends.
+                shut_gate();
                 let place = Arc::clone(&mountpoint);
                 if timeout(DROPPING_MAX, spawn_blocking(move || place.drop_root_acl())).await.is_err() {
                     tracing::warn!("the kernel may keep the ACL of the mount's root");
@@ -253,7 +282,22 @@ impl Session {
             }
             if !was_mounted && (adapter.has_open_files_with_pages() || adapter.has_open_directories()) {
                 let place = Arc::clone(&mountpoint);
-                if timeout(DROPPING_MAX, spawn_blocking(move || place.drop_last_pages())).await.is_err() {
+                let drop_pages = async {
+                    let notices = device.board.notices();
+                    let is_due = |it: &PostedUser| {
+                        !notices.has_evicted.load(SeqCst) && adapter.may_keep_pages(NodeId(it.inode))
+                    };
+                    let users = Vec::from_iter(notices.users().filter(is_due));
+                    let are_gone = device.drop_pages_of_open_files().await;
+                    let dropped = spawn_blocking(move || {
+                        if place.may_be_kept() {
+                            evict(place.connection(), are_gone, &users, std::process::id());
+                        }
+                    })
+                    .await;
+                    dropped.inspect(|()| notices.has_evicted.store(true, SeqCst))
+                };
+                if !matches!(timeout(DROPPING_MAX, drop_pages).await, Ok(Ok(()))) {
                     adapter
                         .fs()
                         .cluster()
@@ -261,7 +305,7 @@ impl Session {
                     return std::future::pending().await;
                 }
             }
-            let mut is_saved = adapter.close().await;
+            let mut is_saved = adapter.close(&shut_gate).await;
             // On other threads, since emptying the kernel's caches can outlast a lease.
             let place = Arc::clone(&mountpoint);
             if may_have_stores && adapter.is_unmounted() {
@@ -301,7 +345,8 @@ impl Session {
             },
             never = watch_watchdog => never,
             never = adapter.drop_pages_without_lease() => never,
-            never = let_reads_through(watchdog.as_ref(), &device, adapter.fs(), is_inherited) => never,
+            never = drop_between_fills(&device, adapter.fs()) => never,
+            never = let_reads_through(watchdog.as_ref(), &device, &adapter, is_inherited) => never,
             left = leave => left.unwrap_or_else(|error| Ending::Stopped(error.to_string())),
         };
         saver.abort();
@@ -320,6 +365,7 @@ impl Session {
             // It takes charge when this process has ended.
             std::mem::forget(watchdog);
         } else if !matches!(ending, Ending::Stopped(_)) {
+            device.board.note_leave();
             // In this order, since the watchdog has last work to do on the connection.
             drop(watchdog);
             drop(ManuallyDrop::into_inner(mountpoint));
@@ -348,11 +394,19 @@ async fn await_disk(fs: &Fs) {
     let _ = fs.cluster().disk().urgent().read(0, SECTOR_BYTES).await;
 }
 
+/// Whenever the lease is out, drops the pages that unanswered fills keep every other drop from.
+async fn drop_between_fills(device: &Device, fs: &Fs) -> ! {
+    loop {
+        sleep_until(fs.cluster().lease_end()).await;
+        device.drop_between_fills(|_| now() < fs.cluster().lease_end()).await;
+    }
+}
+
 /// Serves the read gate, if there is one.
 async fn let_reads_through(
     watchdog: Option<&Watchdog>,
     device: &Device,
-    fs: &Rc<Fs>,
+    adapter: &Adapter,
     is_inherited: bool,
 ) -> ! {
     let gate = watchdog.and_then(|watchdog| watchdog.gate.as_ref());
@@ -360,9 +414,9 @@ async fn let_reads_through(
         _ = spawn_blocking(move || gate.allow_taken_reads()).await;
     }
     if let Some(gate) = gate
-        && let Err(error) = gate.let_reads_through(device, fs).await
+        && let Err(error) = gate.let_reads_through(device, adapter).await
     {
-        fs.cluster().stop(format!("cannot serve the read gate: {error}"));
+        adapter.fs().cluster().stop(format!("cannot serve the read gate: {error}"));
     }
     std::future::pending().await
 }
@@ -406,4 +460,14 @@ async fn answer_requests(adapter: Rc<Adapter>, device: Rc<Device>) {
         }
     }
     adapter.unmounted();
+}
+
+/// Some kernels tell a mount on a block device of `sync`, without a flag that says so.
+fn try_sync(adapter: &Rc<Adapter>, mountpoint: &Mountpoint) -> impl Future<Output = ()> + use<> {
+    let (adapter, has_block_device) = (adapter.clone(), mountpoint.connection().major != 0);
+    async move {
+        if has_block_device {
+            pause_for(SYNC_TRIAL_MAX, adapter.try_sync()).await;
+        }
+    }
 }

@@ -11,10 +11,12 @@ use std::time::Duration;
 
 use allmend_env::{failpoint, sleep, timeout};
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, Extent, FileId, GroupId, Owner, Slot, checksum};
-use allmend_fs::{Error, FileKind, Fs, Lookup, Result, TrashPlace};
+use allmend_fs::{Error, FileKind, Fs, Lookup, Result, SNAPSHOTS_DIRECTORY, TrashPlace};
 use allmend_fsck::{Checker, Findings, Problem};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+
+mod snapshots;
 
 use crate::step::{Outcome, Step, Verdict};
 
@@ -58,6 +60,8 @@ pub async fn take_step(fs: &Fs, start: FileId, step: Step) -> Result<Outcome> {
             if start == fs.root() {
                 let usage = timeout(COUNT_PATIENCE, fs.statfs()).await.ok().and_then(Result::ok);
                 outcome.volume_files = Some(usage.map_or(0, |usage| usage.files));
+                let first = Verdict { next: Some(Step::Snapshots(Default::default())), ..Verdict::default() };
+                outcome.entries.extend(fs.has_had_snapshots().then(|| (SNAPSHOTS_DIRECTORY.into(), first)));
             }
         }
         Step::Entries(directory, from) => {
@@ -65,6 +69,10 @@ pub async fn take_step(fs: &Fs, start: FileId, step: Step) -> Result<Outcome> {
         }
         Step::Data(file, from) => outcome.own = scrub.further_data(file, from).await?,
         Step::Trash(from) => (outcome.own, outcome.entries) = scrub.trash(from).await?,
+        Step::Snapshots(from) => (outcome.own, outcome.entries) = scrub.snapshots(from).await?,
+        Step::PastData(file, epoch, from) => {
+            outcome.own = scrub.past(file, epoch, from, FURTHER_BLOCKS).await?
+        }
         Step::Groups(from) => outcome.own = scrub.groups(from).await?,
         Step::QuotaFile => outcome.own = scrub.nameless(scrub.quota_file().await).await?,
         Step::TrashFile => outcome.own = scrub.nameless(scrub.trash_file().await).await?,

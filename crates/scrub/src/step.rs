@@ -1,7 +1,8 @@
 //! What the command asks of a node, and what it is told. A step travels as the name of an extended attribute.
 
+use allmend_format::snapshot::Epoch;
 use allmend_format::{FileId, GroupId, Slot};
-use allmend_fs::TrashPlace;
+use allmend_fs::{DeadlistPlace, TrashPlace};
 use allmend_fsck::Problem;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +33,10 @@ pub enum Step {
     Slots(Slot),
     /// Check the sectors through which the nodes coordinate.
     Coordination,
+    /// Check some of what only snapshots have, from this place on.
+    Snapshots(DeadlistPlace),
+    /// Read more of a file as the snapshot of this epoch has it, from this block of it on.
+    PastData(FileId, Epoch, u64),
 }
 
 /// What a step has found, and what is to follow.

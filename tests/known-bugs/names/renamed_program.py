@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After another node has renamed a running program, /proc/PID/exe gives its old name, and "(deleted)" once that has been looked up.
+"""After another node has renamed a running program, /proc/PID/exe must give its new name, also once the old has been looked up.
 
 The control is to give one mount twice.
 

@@ -86,6 +86,7 @@ impl Report {
             }
             _ => vec![rate("operations/s", self.rate)],
         };
+        figures.extend(self.useful_rate.map(|useful| rate("useful work/s", useful)));
         if let Some(costs) = self.costs {
             figures.push(figure("FUSE calls", costs.fuse_calls, Unit::Cost));
             figures.push(figure("messages", costs.messages, Unit::Cost));

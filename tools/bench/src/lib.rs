@@ -1,5 +1,5 @@
 //! A load driver for any shared file system: it takes one directory a node, makes only POSIX
-//! calls, times each one and checks each answer. `docs/bench.md` defines what it reports.
+//! calls, times each one and checks each answer. `tools/bench/README.md` defines what it reports.
 //!
 //! A [`workload`] turns ticket numbers into steps. The `pool` runs each step when it is due, or a
 //! `sequence` runs them one after another, through a `client` that times its calls. A `ledger` says which

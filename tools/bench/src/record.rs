@@ -106,6 +106,9 @@ pub struct Counts {
     pub steps_skipped: u64,
     /// Steps that were due but had not been started when the run ended.
     pub steps_behind: u64,
+    /// The frames of `farm` that reached their names while it was timed.
+    #[serde(default)]
+    pub frames: u64,
     pub bytes_read: u64,
     pub bytes_written: u64,
     pub peak_threads: u64,
@@ -126,6 +129,7 @@ impl Counts {
         self.answers_across_machines += other.answers_across_machines;
         self.steps_skipped += other.steps_skipped;
         self.steps_behind += other.steps_behind;
+        self.frames += other.frames;
         self.bytes_read += other.bytes_read;
         self.bytes_written += other.bytes_written;
         self.peak_threads += other.peak_threads;

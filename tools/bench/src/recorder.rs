@@ -100,6 +100,10 @@ impl Recorder {
         now.checked_duration_since(*self.start.get()?)
     }
 
+    fn is_timed(&self, now: Instant) -> bool {
+        self.elapsed(now).is_some_and(|elapsed| elapsed < self.length)
+    }
+
     /// Records one call. `draw` is a random number, which decides whether a short wait is kept as a sample.
     pub fn observe(&self, worker: usize, draw: u64, observation: Observation) {
         let Observation { call, directory, healthy, began, ended, wait } = observation;
@@ -126,8 +130,15 @@ impl Recorder {
     /// Records a task that ends now.
     pub fn task_done(&self, name: &str, began: Instant) {
         let (_, times) = self.tasks.iter().find(|task| task.0 == name).expect("a workload lists its tasks");
-        if self.elapsed(Instant::now()).is_some_and(|elapsed| elapsed < self.length) {
+        if self.is_timed(Instant::now()) {
             times.add(began.elapsed().as_micros().try_into().unwrap_or(u32::MAX));
+        }
+    }
+
+    /// Counts a frame that has been published just now.
+    pub fn frame_done(&self) {
+        if self.is_timed(Instant::now()) {
+            self.count(|counts| counts.frames += 1);
         }
     }
 
@@ -141,7 +152,7 @@ impl Recorder {
 
     /// Counts the bytes of a read or a write.
     pub fn moved(&self, worker: usize, call: Call, bytes: usize, now: Instant) {
-        if self.elapsed(now).is_some_and(|elapsed| elapsed < self.length) {
+        if self.is_timed(now) {
             let shard = &self.shards[worker % SHARDS];
             let total = if call == Call::Read { &shard.bytes_read } else { &shard.bytes_written };
             total.fetch_add(bytes as u64, Relaxed);

@@ -9,6 +9,8 @@ use crate::footprint::Contact;
 use crate::histogram::Histogram;
 use crate::node::UNPLANNED;
 use crate::record::{Conditions, Counts, Outage, Record, Sample, TICKS_PER_SECOND};
+use crate::workload::Kind;
+use crate::workload::farm::operations_per_frame;
 
 const MIB: f64 = (1 << 20) as f64;
 
@@ -22,6 +24,8 @@ pub struct Report {
     pub(crate) seconds: f64,
     pub(crate) target_rate: Option<f64>,
     pub(crate) rate: f64,
+    /// For `farm`, as much of the rate as adds up to finished frames. Cached lookups go on even when none is made.
+    pub(crate) useful_rate: Option<f64>,
     pub(crate) read_mib_s: f64,
     pub(crate) written_mib_s: f64,
     /// What the raw disk gives, reads and writes together, if the caller knows.
@@ -114,13 +118,16 @@ impl Report {
             longest_ms: milliseconds(tick.longest_us),
             longest_untouched_ms: 0.0,
         });
+        let rate = record.ticks.iter().map(|tick| tick.operations).sum::<u64>() as f64 / record.seconds;
         let mut report = Report {
             workload: record.workload.clone(),
             nodes: record.nodes,
             conditions: record.conditions,
             seconds: record.seconds,
             target_rate: record.target_rate,
-            rate: record.ticks.iter().map(|tick| tick.operations).sum::<u64>() as f64 / record.seconds,
+            rate,
+            useful_rate: matches!(record.workload.parse(), Ok(Kind::Farm))
+                .then(|| rate.min(record.counts.frames as f64 * operations_per_frame() / record.seconds)),
             read_mib_s: record.counts.bytes_read as f64 / MIB / record.seconds,
             written_mib_s: record.counts.bytes_written as f64 / MIB / record.seconds,
             raw_disk_mib_s: None,

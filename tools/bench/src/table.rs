@@ -132,6 +132,10 @@ impl Report {
         let counts = &self.counts;
         writeln!(f, "{}", self.title())?;
         writeln!(f, "rate          {:.0} operations/s", self.rate)?;
+        if let Some(useful) = self.useful_rate {
+            let frames = counts.frames as f64 / self.seconds;
+            writeln!(f, "useful work   {useful:.0} operations/s, in {frames:.1} finished frames/s")?;
+        }
         writeln!(
             f,
             "p99           {} for all, {} for mutations",

@@ -83,6 +83,8 @@ counters! {
     torn_reads,
     /// Sectors that were readable before they were durable.
     cached_sectors,
+    /// Commands that queued behind others, at the cap on commands a second.
+    queued,
     /// Commands given added latency.
     delayed,
     /// Commands that met a spike of latency.

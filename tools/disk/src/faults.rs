@@ -36,6 +36,9 @@ pub struct Faults {
     pub write_cache_us: u32,
     /// Reads that are made in two instalments, a moment apart.
     pub torn_read_rate: f64,
+    /// The disk begins no more commands than this in a second. The others queue, in the order in which they came.
+    // Off, since it only slows the disk. Turn it on to measure an overload. See `journal/bugs/overload-collapsed-into-repeated-reads.md`.
+    pub commands_per_s: u32,
     /// Added to every command.
     pub latency_us: u32,
     /// Up to this much more, at random, which also reorders commands.
@@ -126,6 +129,16 @@ pub struct Faults {
     /// loopback network, where an address tells nothing, they are refused while that session is connected.
     // Off, since `mkfs` refuses such a disk. Turn it on afterwards, to test a fence that cannot end a session.
     pub refuses_takeovers: bool,
+    /// A session's name and ISID are refused to another address only, also on the loopback network.
+    // Off, since a second machine's mount refuses such a disk. Turn it on to test that.
+    pub ties_names_to_addresses: bool,
+    /// The disk describes itself as LIO's `fileio` does, if targetcli has made it with its defaults.
+    // Off, since `mkfs` and mounts refuse such a disk. Turn it on to test that. See
+    // `journal/bugs/lio-confirmed-a-failed-write.md`.
+    pub buffers_like_lio: bool,
+    /// The disk says that it is FreeBSD's target.
+    // Off, since `mkfs` and mounts refuse that with several portal groups. Turn it on to test that.
+    pub claims_freebsd: bool,
     /// The disk says that its write cache is volatile. Otherwise it does not say.
     // Off, since `mkfs` refuses a thin disk that does. Turn it on to test that.
     pub declares_volatile_cache: bool,
@@ -188,6 +201,7 @@ impl Default for Faults {
             hangs_hold_writes: false,
             write_cache_us: 0,
             torn_read_rate: 0.0,
+            commands_per_s: 0,
             latency_us: 0,
             jitter_us: 0,
             spike_rate: 0.0,
@@ -225,6 +239,9 @@ impl Default for Faults {
             bars_strangers: false,
             preempts_without_waiting: false,
             refuses_takeovers: false,
+            ties_names_to_addresses: false,
+            buffers_like_lio: false,
+            claims_freebsd: false,
             declares_volatile_cache: false,
             restarts_like_lio: false,
             restores_older_keys: false,
@@ -287,11 +304,12 @@ impl Faults {
     }
 
     pub(crate) fn is_lio(&self) -> bool {
-        self.preempts_like_lio || self.restarts_like_lio
+        self.preempts_like_lio || self.restarts_like_lio || self.buffers_like_lio
     }
 
     pub(crate) fn vendor(&self) -> &'static [u8; 8] {
         match (self.is_lio(), self.preempts_without_waiting) {
+            _ if self.claims_freebsd => b"FREEBSD ",
             (true, _) => b"LIO-ORG ",
             (false, true) => b"UNKNOWN ",
             (false, false) => b"ALLMEND ",

@@ -138,8 +138,9 @@ impl Login<'_> {
         let keys = Keys::parse(&std::mem::take(text));
         if self.identity.is_none() {
             let port = self.identity.insert(identify(&keys, request.isid(), self.controller)?);
-            if self.faults.refuses_takeovers
-                && port.as_ref().is_some_and(|port| self.target.is_takeover(port, self.peer))
+            let goes_by_address = self.faults.ties_names_to_addresses;
+            if (self.faults.refuses_takeovers || goes_by_address)
+                && port.as_ref().is_some_and(|port| self.target.is_takeover(port, self.peer, goes_by_address))
             {
                 return Err(Refusal(0x0202, "a login under another initiator's name"));
             }

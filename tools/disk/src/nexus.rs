@@ -87,11 +87,11 @@ impl Nexus {
         (session, hung_up)
     }
 
-    pub fn belongs_to_another_than(&self, peer: SocketAddr) -> bool {
+    pub fn belongs_to_another_than(&self, peer: SocketAddr, goes_by_address: bool) -> bool {
         let connection = held(self.connection.lock());
-        connection
-            .as_ref()
-            .is_some_and(|last| last.peer.ip() != peer.ip() || (peer.ip().is_loopback() && last.is_open()))
+        connection.as_ref().is_some_and(|last| {
+            last.peer.ip() != peer.ip() || (!goes_by_address && peer.ip().is_loopback() && last.is_open())
+        })
     }
 
     pub fn is_connected(&self) -> bool {

@@ -52,8 +52,17 @@ impl SimDisk {
 
     /// The same, with the secrets of its logins.
     pub fn with_secrets(host: Host, capacity_bytes: u64, count: u16, chap: Option<Chap>) -> SimDisk {
+        SimDisk::serve(host, MemoryStore::new(capacity_bytes, allmend_env::random()), count, chap)
+    }
+
+    /// Another blank disk, which has this one's size and name, as a clone has on some arrays.
+    pub fn namesake(&self, host: Host) -> SimDisk {
+        SimDisk::serve(host, MemoryStore::new(self.0.store.capacity_bytes(), self.0.store.serial()), 1, None)
+    }
+
+    fn serve(host: Host, store: MemoryStore, count: u16, chap: Option<Chap>) -> SimDisk {
         let portals: Vec<_> = (PORT..PORT + count).map(|port| SocketAddr::new(host.ip(), port)).collect();
-        let store = Arc::new(MemoryStore::new(capacity_bytes, allmend_env::random()));
+        let store = Arc::new(store);
         let target = boot(host, &portals, &store, chap, Faults::default());
         let life = RefCell::new(Life { target, earlier: Counters::default(), lost_sectors: 0 });
         let disk = SimDisk(Rc::new(Inner { host, portals, store, life }));

@@ -49,6 +49,8 @@ pub(crate) struct Target {
     stalled_until_ns: AtomicU64,
     /// Up to how much sooner than that the stall ends for some initiators.
     stall_spread_ns: AtomicU64,
+    /// When a capped disk can begin another command.
+    next_turn: Mutex<Instant>,
 }
 
 struct Ports {
@@ -99,6 +101,7 @@ impl Target {
             started: allmend_env::now(),
             stalled_until_ns: AtomicU64::new(0),
             stall_spread_ns: AtomicU64::new(0),
+            next_turn: Mutex::new(Instant::ZERO),
         })
     }
 
@@ -128,8 +131,11 @@ impl Target {
     }
 
     /// Whether a login as `port` from `peer` would take over somebody else's session.
-    pub fn is_takeover(&self, port: &Port, peer: SocketAddr) -> bool {
-        held(self.ports.lock()).nexuses.get(port).is_some_and(|nexus| nexus.belongs_to_another_than(peer))
+    pub fn is_takeover(&self, port: &Port, peer: SocketAddr, goes_by_address: bool) -> bool {
+        held(self.ports.lock())
+            .nexuses
+            .get(port)
+            .is_some_and(|nexus| nexus.belongs_to_another_than(peer, goes_by_address))
     }
 
     pub fn has_room_for(&self, port: &Port, sessions_max: u32) -> bool {
@@ -294,6 +300,15 @@ impl Target {
         let until = if duration.is_zero() { Instant::ZERO } else { allmend_env::now() + duration };
         self.stall_spread_ns.store(spread.as_nanos() as u64, SeqCst);
         self.stalled_until_ns.store(until.as_nanos(), SeqCst);
+    }
+
+    /// Queues a command for a disk that begins `commands_per_s`, and says how long it has to wait.
+    pub fn take_turn(&self, commands_per_s: u32) -> Duration {
+        let Some(length) = Duration::from_secs(1).checked_div(commands_per_s) else { return Duration::ZERO };
+        let (mut next, now) = (held(self.next_turn.lock()), allmend_env::now());
+        let wait = next.saturating_duration_since(now);
+        *next = now + wait + length;
+        wait
     }
 
     pub fn is_stalled(&self, faults: &Faults, port: &Port) -> bool {

@@ -166,3 +166,45 @@ fn reads_wait_for_no_commit_or_heartbeat_on_a_target_that_honours_head_of_queue(
         assert!(beside * 10 > alone * 9);
     });
 }
+
+#[test]
+fn a_look_beside_a_write_vouches_only_for_one_that_is_confirmed_at_its_first_attempt_and_kept() {
+    let seen_of_100 = async |disk: &SimDisk, faults: Faults| {
+        let (session, mut seen) = (log_in(disk, "").await.unwrap(), 0);
+        disk.set_faults(Faults { torn_writes: false, ..faults });
+        for byte in 1..=100 {
+            let (data, writes) = (bytes::Bytes::from(vec![byte; 4096]), disk.counters().writes);
+            if session.write_and_look(0, data.clone()).await.unwrap() {
+                assert!(disk.peek(0, 4096) == data && disk.counters().writes == writes + 1);
+                seen += 1;
+            }
+        }
+        seen
+    };
+    simulate(4, async || {
+        let disk = disk_with("");
+        let stray_ranges = vec![allmend_disk::StrayRange { offset: 0, bytes: 512, to: None }];
+        assert_eq!(seen_of_100(&disk, Faults::default()).await, 100);
+        assert_eq!(seen_of_100(&disk, Faults { stray_ranges, ..Faults::default() }).await, 0);
+        assert!(
+            (30..90).contains(
+                &seen_of_100(&disk, Faults { aborted_command_rate: 0.3, ..Faults::default() }).await
+            )
+        );
+    });
+}
+
+#[test]
+fn a_command_counts_as_served_from_when_it_was_sent() {
+    simulate(1, async || {
+        let (disk, slow) = (disk_with(""), std::time::Duration::from_millis(50));
+        let session = log_in(&disk, "").await.unwrap();
+        sleep(slow).await;
+        assert!(session.since_served() >= slow);
+        session.read(0, 512).await.unwrap();
+        assert!(session.since_served() < slow);
+        disk.set_faults(Faults { latency_us: slow.as_micros() as u32, ..Faults::default() });
+        session.read(0, 512).await.unwrap();
+        assert!(session.since_served() >= slow);
+    });
+}

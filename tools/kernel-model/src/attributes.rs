@@ -49,11 +49,12 @@ impl Process {
         Ok(attr)
     }
 
-    /// `open_by_handle_at`, and as much of an `lseek` to data as takes the inode's lock.
+    /// `open_by_handle_at`, and an `lseek` to data, whose result is of no use.
     pub async fn lock_by_handle(&self, nodeid: u64) -> Result<()> {
         let file = self.open_existing(self.find_by_handle(nodeid).await?, libc::O_RDONLY).await?;
         let _exclusive = file.0.inode.lock.write().await;
-        self.kernel.preempt().await;
+        let arguments = [file.0.handle.fh, 0, libc::SEEK_DATA as u64];
+        _ = self.send(Opcode::Lseek, nodeid, &[arguments.as_bytes()]).await;
         Ok(())
     }
 

@@ -43,11 +43,11 @@ pub struct Settings {
     // It lets a `stat` see made-up times; how often was not measured. Off only on an idle machine, where no thread
     // is delayed. Every campaign turns it on. See `journal/bugs/stat-showed-mode-0.md`.
     pub tears_attributes: bool,
-    /// Whether a thread may be delayed between finding its pages and reading the size (`filemap_read`). Nothing that
-    /// a server does can reach a page that has been found.
+    /// Whether a `splice` that asks for nothing may be delayed between finding its pages and reading the size, as a `read`
+    /// always may. Nothing that a server does can reach a page that has been found.
     // It shows zeros past a file's end; how often was not measured. Off, even in campaigns, since no server can
     // prevent them. `ALLMEND_SIM=splits` turns it on. See `journal/bugs/reads-gave-zeros-past-the-end.md`.
-    pub splits_reads: bool,
+    pub splits_splices: bool,
 }
 
 impl Settings {
@@ -60,7 +60,7 @@ impl Settings {
             preempt_one_in: 0,
             preempt_max: Duration::ZERO,
             tears_attributes: false,
-            splits_reads: false,
+            splits_splices: false,
         }
     }
 }
@@ -181,7 +181,7 @@ impl Kernel {
         self.threads.borrow().get(&pid).is_some_and(|thread| thread.is_in_atomic_open.get())
     }
 
-    /// Whether a reply has woken a process that has neither slept nor returned since. See [`Process::run`].
+    /// Whether a process waits for a processor in a call. See [`Process::run`].
     pub fn is_runnable(&self, pid: u32) -> bool {
         self.threads.borrow().get(&pid).is_some_and(|thread| thread.is_runnable.get())
     }
@@ -210,7 +210,8 @@ impl Kernel {
         }
     }
 
-    pub(crate) fn since(&self, release: Release) -> bool {
+    /// Whether it is that `release`, or a later one.
+    pub fn since(&self, release: Release) -> bool {
         self.settings.release >= release
     }
 

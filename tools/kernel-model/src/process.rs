@@ -112,7 +112,7 @@ impl Process {
             let poll = call.as_mut().poll(context);
             self.thread.is_in_call.set(poll.is_pending());
             self.thread.is_asleep.set(poll.is_pending() && !self.kernel.is_preempted.get());
-            self.thread.is_runnable.update(|was| was && self.kernel.is_preempted.get());
+            self.thread.is_runnable.set(poll.is_pending() && self.kernel.is_preempted.get());
             poll
         })
         .await

@@ -29,7 +29,7 @@ impl Process {
         if self.kernel.has(init::AUTO_INVAL_DATA) || bytes.end > file.0.inode.size() {
             self.update_attributes(file, stale::SIZE).await?;
         }
-        self.read_cached(file, bytes).await
+        self.read_cached(file, bytes, true).await
     }
 
     /// `open_by_handle_at`, and a `pread` of `bytes`, whose result is the inner one.
@@ -66,7 +66,9 @@ impl Process {
     /// `splice` or `sendfile`. From 6.5 they take pages from the cache, and never ask for attributes.
     pub async fn splice(&self, file: &File, offset: u64, length: u64) -> Result<Vec<u8>> {
         match self.kernel.since(Release(6, 5)) {
-            true => self.read_cached(file, offset..offset + length).await,
+            true => {
+                self.read_cached(file, offset..offset + length, self.kernel.settings.splits_splices).await
+            }
             false => self.read(file, offset, length).await,
         }
     }
@@ -100,8 +102,8 @@ impl Process {
         self.kernel.has(init::DIRECT_IO_ALLOW_MMAP) || self.kernel.since(Release(6, 19))
     }
 
-    /// It gets pages first and reads the size afterwards, and the two need not belong together.
-    async fn read_cached(&self, file: &File, mut bytes: Range<u64>) -> Result<Vec<u8>> {
+    /// It gets pages first and reads the size afterwards, and if it `may_split` the two need not belong together.
+    async fn read_cached(&self, file: &File, mut bytes: Range<u64>, may_split: bool) -> Result<Vec<u8>> {
         let (inode, mut read) = (&file.0.inode, Vec::new());
         self.kernel.preempt().await;
         while !bytes.is_empty() && (bytes.start < inode.size() || !self.kernel.since(Release(5, 16))) {
@@ -110,10 +112,13 @@ impl Process {
                 Err(_) => break,
                 Ok(pages) => pages,
             };
-            if self.kernel.settings.splits_reads {
+            if may_split {
                 self.kernel.preempt().await;
             }
             let size = inode.size();
+            if may_split {
+                self.kernel.preempt().await;
+            }
             for page in pages {
                 let part = page.part_of(&(bytes.start..bytes.end.min(size).max(bytes.start)));
                 bytes.start += part.len() as u64;

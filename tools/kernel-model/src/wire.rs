@@ -25,7 +25,7 @@ opcodes! {
     Lookup = 1, Forget = 2, Getattr = 3, Setattr = 4, Mkdir = 9, Unlink = 10, Rmdir = 11, Rename = 12,
     Link = 13, Open = 14, Read = 15, Write = 16, Release = 18, Fsync = 20, Getxattr = 22, Flush = 25,
     Init = 26, Opendir = 27, Readdir = 28, Releasedir = 29, Fsyncdir = 30, Access = 34, Create = 35,
-    Interrupt = 36, BatchForget = 42, Fallocate = 43, Rename2 = 45,
+    Interrupt = 36, BatchForget = 42, Fallocate = 43, Rename2 = 45, Lseek = 46,
 }
 
 /// The flags of `INIT` that change what the model does.

@@ -2,6 +2,7 @@
 //!
 //! Nothing here calls into a mount, so a stopped node cannot hang it.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
@@ -14,7 +15,7 @@ use rustix::fs::{
     statx,
 };
 use rustix::mount::{UnmountFlags, unmount};
-use rustix::process::Signal;
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
 use crate::{Process, until};
 
@@ -183,9 +184,22 @@ impl<L: Launcher> Cluster<L> {
         Ok((process.wait_for_exit(limit).context(late)?, process.log()))
     }
 
-    /// Sends `SIGKILL` to every node.
+    /// Sends `SIGKILL` to every node, and to its watchdog. A forced unmount could otherwise have that kill this process.
     pub fn kill_nodes(&self) {
-        self.started().nodes.iter().for_each(|(node, _)| node.signal(Signal::KILL));
+        let nodes = self.started().nodes.clone();
+        nodes.iter().for_each(|(node, _)| node.signal(Signal::KILL));
+        // That of a node which has ended is no child of anything here. But it is a fork, and has the same command line.
+        let mounts =
+            HashSet::<_>::from_iter(nodes.iter().map(|(_, mount)| mount.as_os_str().as_encoded_bytes()));
+        for entry in std::fs::read_dir("/proc").into_iter().flatten().flatten() {
+            let pid = entry.file_name().to_str().and_then(|it| Pid::from_raw(it.parse().ok()?));
+            let Some(Ok(process)) = pid.map(|pid| pidfd_open(pid, PidfdFlags::empty())) else { continue };
+            let line = std::fs::read(entry.path().join("cmdline")).unwrap_or_default();
+            let arguments = || line.split(|byte| *byte == 0);
+            if arguments().any(|it| it == b"mount") && arguments().any(|it| mounts.contains(it)) {
+                _ = pidfd_send_signal(process, Signal::KILL);
+            }
+        }
     }
 
     /// Ends every process and mount, which lets every hung call return. It takes root.

@@ -17,5 +17,8 @@ pub use wait::until;
 /// The variable that lets a node mount a disk which asks for no secret. Unlike the flag, older releases ignore it.
 pub const TRUST_LOCAL_USERS: &str = "ALLMEND_TRUST_LOCAL_USERS";
 
+/// The variable for `--buffered`. Older releases ignore it, and always buffer.
+pub const BUFFERED: &str = "ALLMEND_BUFFERED";
+
 /// The variable for `--writable-mappings`. Older releases ignore it, and always allow such mappings.
 pub const WRITABLE_MAPPINGS: &str = "ALLMEND_WRITABLE_MAPPINGS";

@@ -104,6 +104,14 @@ const REQUIRED_OF_TRASH: &[(u64, &str)] = &[
     (200, "a note for the trash was withdrawn"),
     (200, "the trash gave way"),
 ];
+const REQUIRED_OF_SNAPSHOTS: &[(u64, &str)] = &[
+    (20, "a snapshot was read again"),
+    (20, "an inode was copied for a snapshot"),
+    (20, "a snapshot's blocks were freed"),
+    (50, "a snapshot's tree node was copied"),
+    (100, "an unfinished snapshot was dropped"),
+    (5000, "a snapshot was taken during a move"),
+];
 const REQUIRED_OF_SCRUBS: &[(u64, &str)] = &[(20, "a scrub has ended"), (200, "a scrub read a file again")];
 
 /// The sum of many runs.
@@ -136,6 +144,7 @@ impl Campaign {
         let required = match options {
             Options { kills: Some(_), .. } => REQUIRED_OF_KILLS,
             Options { syscalls: true, .. } => REQUIRED_OF_SYSCALLS,
+            Options { snapshots: true, .. } => REQUIRED_OF_SNAPSHOTS,
             Options { trash: true, .. } => REQUIRED_OF_TRASH,
             Options { quotas: true, .. } => REQUIRED_OF_QUOTAS,
             Options { scrubs: true, .. } => REQUIRED_OF_SCRUBS,

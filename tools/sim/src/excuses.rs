@@ -70,7 +70,8 @@ impl Farm {
     /// Also to be called after each blow, which may be over before the next look.
     pub fn look_for_troubles(&self) {
         let all = self.processes();
-        let is_silent = |it: &Mount| it.host.is_paused() || !sim::is_sound(it.host, self.disk.host());
+        let is_silent =
+            |it: &Mount| it.host.is_paused() || self.disks().any(|disk| !sim::is_sound(it.host, disk.host()));
         let side = |of: Host| all.iter().filter(move |other| sim::is_sound(of, other.host));
         for mount in &all {
             let Troubles { silent_for, cut_for, was_matched, .. } = &mount.troubles;

@@ -9,7 +9,8 @@ use std::time::Duration;
 use allmend_disk::simulated::SimDisk;
 use allmend_env::sim::{self, Host};
 use allmend_env::sleep;
-use allmend_iscsi::{Disk, Options};
+use allmend_iscsi::Disk;
+use allmend_luns::Luns;
 use tokio::sync::Notify;
 
 use crate::client::LockRequest;
@@ -19,6 +20,7 @@ use crate::mount::Mount;
 use crate::registry::Registry;
 use crate::scenario::Scenario;
 use crate::setup::Layout;
+use crate::snapshots::Album;
 use crate::space::Budget;
 use crate::syscalls::Syscalls;
 use crate::{dice, watch};
@@ -29,6 +31,10 @@ pub const PATIENCE: Duration = Duration::from_secs(40);
 pub struct Farm {
     pub scenario: Scenario,
     pub disk: SimDisk,
+    /// The LUNs after the first.
+    pub further: Vec<SimDisk>,
+    /// The last of those, if it is added later.
+    pub newcomer: OnceCell<allmend_fs::Newcomer>,
     pub hosts: Vec<Host>,
     /// Every mount that was ever begun, by number.
     pub mounts: RefCell<Vec<Rc<Mount>>>,
@@ -36,6 +42,7 @@ pub struct Farm {
     pub history: History,
     pub syscalls: Syscalls,
     pub registry: Registry,
+    pub album: Album,
     pub budget: Budget,
     /// Every advisory lock that was ever asked for.
     pub lock_requests: RefCell<Vec<Rc<LockRequest>>>,
@@ -64,8 +71,14 @@ impl Farm {
             host
         };
         let disk = Host::new("disk", Ipv4Addr::new(10, 0, 1, 1).into());
+        let further = |lun: u8| {
+            let host = Host::new(format!("lun{lun}"), Ipv4Addr::new(10, 0, 1, 1 + lun).into());
+            SimDisk::with_controllers(host, 256 << 20, scenario.controllers)
+        };
         Rc::new(Self {
             disk: SimDisk::with_controllers(disk, scenario.volume_bytes, scenario.controllers),
+            further: (1..scenario.luns.unwrap_or(1)).map(further).collect(),
+            newcomer: OnceCell::new(),
             hosts: (0..scenario.nodes).map(machine).collect(),
             scenario,
             mounts: RefCell::default(),
@@ -73,6 +86,7 @@ impl Farm {
             history: History::default(),
             syscalls: Syscalls::default(),
             registry: Registry::default(),
+            album: Album::default(),
             budget: Budget::default(),
             lock_requests: RefCell::default(),
             watch: watch::Watch::default(),
@@ -90,11 +104,15 @@ impl Farm {
     }
 
     pub async fn connect(&self, name: &str) -> Result<Disk, allmend_iscsi::Error> {
-        allmend_iscsi::connect(
-            &self.disk.url(),
-            Options { initiator_name: name.into(), paths: self.scenario.paths, ..Options::default() },
-        )
-        .await
+        let connect = self.connector(name);
+        let first = connect(0, self.disk.url().to_string()).await?;
+        match self.scenario.luns {
+            Some(_) => {
+                let luns = Luns::open(first, connect).await?;
+                luns.reach_all().await.map(|()| luns.disk())
+            }
+            None => Ok(first),
+        }
     }
 
     /// Logs in once the faults have ended. Only a failover that is still under way may put that off.
@@ -130,7 +148,10 @@ impl Farm {
                 }
             }
         }
-        self.history.check(&mounts.iter().map(|mount| mount.death(self.scenario.weather)).collect::<Vec<_>>())
+        self.enter_snapshots(mounts.len());
+        self.history.check(&Vec::from_iter(
+            mounts.iter().map(|mount| mount.death(self.scenario.weather)).chain([None]),
+        ))
     }
 
     /// Waits for something that must come about now that nothing goes wrong any more.

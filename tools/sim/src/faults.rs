@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use allmend_disk::ControllerState::{Dead, Hung, NonOptimized, Optimized, Standby, Transitioning};
 use allmend_disk::Faults;
+use allmend_disk::simulated::SimDisk;
 use allmend_env::sim::{self, Fault, Host};
 use allmend_env::{sleep, spawn};
 use allmend_fs::Lock;
@@ -81,7 +82,7 @@ impl Blow {
 impl Farm {
     /// Rings the rushes in and strikes while they last.
     pub async fn storm(self: &Rc<Self>) {
-        self.disk.set_faults(self.scenario.disk.clone());
+        self.disks().for_each(|disk| disk.set_faults(self.scenario.disk.clone()));
         sim::set_network(self.scenario.network.clone());
         self.aim_at_failpoints();
         if self.scenario.weather == Weather::Storm {
@@ -101,6 +102,9 @@ impl Farm {
             if self.scenario.has_trash {
                 self.start_attic_work();
             }
+            if self.scenario.has_snapshots {
+                self.start_snapshot_work();
+            }
             if self.scenario.has_scrubs && one_in(3) {
                 self.start_scrub();
             }
@@ -117,12 +121,13 @@ impl Farm {
     }
 
     /// Adds room for files and for one slot. Whatever cuts that short leaves it to be finished in the calm.
-    fn start_growth(&self, number: u64) {
+    fn start_growth(self: &Rc<Self>, number: u64) {
         self.disk.enlarge(self.scenario.volume_bytes + number * GROWTH_BYTES);
         let Some(mount) = pick_any(self.running()) else { return };
         let (fs, slots) = (mount.fs().expect("it is running"), self.scenario.slots + number as u16);
         tracing::info!("mount {} is to grow the volume", mount.number);
-        mount.host.spawn(async move { _ = fs.grow(Some(slots)).await });
+        let farm = self.clone();
+        mount.host.spawn(async move { _ = farm.grow(&fs, Some(slots)).await });
     }
 
     /// Ends every fault.
@@ -134,14 +139,16 @@ impl Farm {
         sim::set_network(Default::default());
         for mount in self.mounts.borrow().iter() {
             mount.host.resume();
-            sim::set_link_delay(mount.host, self.disk.host(), Duration::ZERO);
+            self.disks().for_each(|disk| sim::set_link_delay(mount.host, disk.host(), Duration::ZERO));
             if !self.hosts.contains(&mount.host) {
                 mount.tell_to_leave(self);
             }
         }
-        self.disk.set_faults(self.scenario.calm_disk.clone());
-        self.disk.stall(Duration::ZERO);
-        self.start_disk();
+        for disk in self.disks() {
+            disk.set_faults(self.scenario.calm_disk.clone());
+            disk.stall(Duration::ZERO);
+            start(disk);
+        }
     }
 
     /// Half the time, the node that holds a common directory: the others are then waiting on it.
@@ -154,7 +161,8 @@ impl Farm {
     }
 
     fn strike(self: &Rc<Self>, blow: Blow) {
-        let (host, disk, outage) = (self.victim(), self.disk.host(), up_to_ms(OUTAGES_MS));
+        let lun = self.any_disk();
+        let (host, disk, outage) = (self.victim(), lun.host(), up_to_ms(OUTAGES_MS));
         let other =
             pick_any(self.hosts.iter().copied().filter(|other| *other != host)).expect("there are two");
         if !host.is_running() {
@@ -201,7 +209,7 @@ impl Farm {
             }
             Blow::BreakConnections => sim::break_connections(host, pick(&[other, other, disk])),
             Blow::RestartDisk => self.crash_disk(outage),
-            Blow::StallDisk => self.disk.stall(outage),
+            Blow::StallDisk => lun.stall(outage),
             Blow::Failover => self.fail_over(outage),
             Blow::StepClock => host.step_wall_clock(pick(&[-3600, -2, 2, 3600])),
             Blow::SlowNode => {
@@ -224,46 +232,42 @@ impl Farm {
 
     /// Makes the disk slow in some way, for `spell` at most.
     fn hamper_disk(self: &Rc<Self>, spell: Duration, change: impl FnOnce(&mut Faults)) {
-        let (farm, mut faults) = (self.clone(), self.disk.faults());
+        let disk = self.any_disk();
+        let mut faults = disk.faults();
         change(&mut faults);
-        self.disk.set_faults(faults);
+        disk.set_faults(faults);
         after(spell, move || {
-            farm.disk.set_faults(Faults { latency_us: 0, stall_every_ms: 0, ..farm.disk.faults() });
+            disk.set_faults(Faults { latency_us: 0, stall_every_ms: 0, ..disk.faults() });
         });
     }
 
     fn fail_over(self: &Rc<Self>, outage: Duration) {
         let number = dice::below(self.scenario.controllers.into());
         let state = pick(&[Dead, Dead, Hung, Standby, Transitioning]);
-        self.disk.set_controller(number, state);
+        let disk = self.any_disk();
+        disk.set_controller(number, state);
         // That may be a node's last registration. The first controller keeps the sentinel's.
         if state == Dead && number > 0 && self.scenario.weather == Weather::Storm && one_in(2) {
-            self.disk.lose_registrations(number);
+            disk.lose_registrations(number);
             self.note_lost_registrations();
         }
         let (farm, state) = (self.clone(), pick(&[Optimized, Optimized, NonOptimized]));
         self.failovers.update(|count| count + 1);
         after(outage, move || {
-            farm.disk.set_controller(number, state);
+            disk.set_controller(number, state);
             farm.failovers.update(|count| count - 1);
         });
     }
 
     fn crash_disk(self: &Rc<Self>, outage: Duration) {
-        self.before_disk_restart();
+        let disk = self.any_disk();
+        self.before_restart_of(&disk);
         if one_in(4) {
-            self.disk.power_off()
+            disk.power_off()
         } else {
-            self.disk.crash()
+            disk.crash()
         }
-        let farm = self.clone();
-        after(outage, move || farm.start_disk());
-    }
-
-    fn start_disk(&self) {
-        if !self.disk.host().is_running() {
-            self.disk.restart();
-        }
+        after(outage, move || start(&disk));
     }
 
     /// A step that is seldom passed is struck about as often as one that is passed all the time.
@@ -303,4 +307,10 @@ fn after(delay: Duration, action: impl FnOnce() + 'static) {
 fn cut(links: Vec<(Host, Host)>, outage: Duration) {
     links.iter().for_each(|(from, to)| sim::cut(*from, *to));
     after(outage, move || links.iter().for_each(|(from, to)| sim::mend(*from, *to)));
+}
+
+fn start(disk: &SimDisk) {
+    if !disk.host().is_running() {
+        disk.restart();
+    }
 }

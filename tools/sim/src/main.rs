@@ -44,6 +44,12 @@ struct Args {
     /// Keep what is removed in a trash, and remove and restore one tree amid the calls
     #[arg(long)]
     trash: bool,
+    /// Take, read and delete snapshots amid the calls
+    #[arg(long, conflicts_with = "syscalls")]
+    snapshots: bool,
+    /// Have the volume on up to three LUNs, and add one of them amid the calls
+    #[arg(long)]
+    luns: bool,
     /// With --syscalls: kill the programs in these calls, and start others in their place
     // It finds what a killed call leaves behind: `all` showed
     // `journal/bugs/a-killed-rename-made-lookups-say-estale.md` in 7 of 5,000 seeds. Off, since it leaves more seeds
@@ -62,6 +68,7 @@ struct Args {
 fn main() -> ExitCode {
     let mut args = Args::parse();
     args.syscalls |= args.plant.is_some_and(Bug::is_in_adapter);
+    args.snapshots |= args.plant.is_some_and(Bug::needs_snapshots);
     if let Some(seed) = args.replay {
         let run = allmend_sim::run(
             seed,
@@ -72,6 +79,8 @@ fn main() -> ExitCode {
                 quotas: args.quotas,
                 scrubs: args.scrubs,
                 trash: args.trash,
+                snapshots: args.snapshots,
+                luns: args.luns,
                 log: Some(args.log),
             },
         );
@@ -92,6 +101,8 @@ fn main() -> ExitCode {
             quotas: args.quotas,
             scrubs: args.scrubs,
             trash: args.trash,
+            snapshots: args.snapshots,
+            luns: args.luns,
             log: None,
         },
     );

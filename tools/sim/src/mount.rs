@@ -197,9 +197,11 @@ impl Mount {
 
     /// Whether the disk has sessions of this mount's, and no registration for any.
     pub fn is_fenced(&self, farm: &Farm) -> bool {
-        let (name, sessions) = (self.initiator(), farm.disk.report().initiators);
-        let mut own = sessions.iter().filter(|session| session.name == name).peekable();
-        own.peek().is_some() && own.all(|session| !session.registered)
+        farm.disks().any(|disk| {
+            let (name, sessions) = (self.initiator(), disk.report().initiators);
+            let mut own = sessions.iter().filter(|session| session.name == name).peekable();
+            own.peek().is_some() && own.all(|session| !session.registered)
+        })
     }
 
     /// Waits for as long as the node may take to stop, after a call of its has failed.
@@ -268,6 +270,8 @@ impl Mount {
         use allmend_iscsi::Error as Disk;
         let is_fenced = match error {
             VolumeError::Disk(error) => return !matches!(error, Disk::Medium { .. }),
+            // It was added after the mount had logged in to the others.
+            VolumeError::Cluster(Cluster::Disk(Disk::Lun(why))) => return why.contains("is missing"),
             VolumeError::Cluster(Cluster::NoFreeSlot(_)) => return self.troubles.was_crowded.get(),
             VolumeError::Cluster(
                 Cluster::Disk(Disk::Fenced) | Cluster::Stopped(_) | Cluster::Replay { .. },

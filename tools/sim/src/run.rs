@@ -10,11 +10,11 @@ use allmend_env::{Bug, sleep, spawn};
 use allmend_fs::Plan;
 
 use crate::client::Client;
-use crate::dice::{one_in, pick_any};
+use crate::dice::{one_in, pick, pick_any};
 use crate::farm::Farm;
 use crate::scenario::{MIB, Scenario};
 use crate::syscalls::{end_famine, fill_volume, starve};
-use crate::{mount, quotas, setup, thin, trash};
+use crate::{mount, quotas, setup, snapshots, thin, trash};
 
 /// What may be left over when a preallocation of one block is refused: room for its tree to grow.
 const FULL_SLACK_BLOCKS: u64 = 8;
@@ -43,6 +43,10 @@ pub struct Options {
     pub scrubs: bool,
     /// Whether the volume has a trash, from which one tree is restored amid the calls.
     pub trash: bool,
+    /// Whether snapshots are taken, read and deleted amid the calls.
+    pub snapshots: bool,
+    /// Whether the volume lies on up to three LUNs, of which one may be added amid the calls.
+    pub luns: bool,
     /// Prints what passes this `tracing` filter, with virtual time and host.
     pub log: Option<String>,
 }
@@ -88,6 +92,15 @@ pub fn run(seed: u64, options: &Options) -> Run {
     if options.trash && one_in(2) {
         scenario.focus = "fs.trash.";
     }
+    scenario.has_snapshots = options.snapshots;
+    if options.snapshots && one_in(2) {
+        scenario.focus = "fs.snapshot.";
+    }
+    if options.luns {
+        (scenario.luns, scenario.wears) = (Some(pick(&[1, 2, 3, 3, 3])), false);
+        scenario.growths = scenario.growths.max(u64::from(!options.syscalls && one_in(2)));
+        scenario.focus = pick(&[scenario.focus, scenario.focus, "luns.", "fs.luns."]);
+    }
     let farm = Farm::new(scenario);
     tracing::info!("{:?}", farm.scenario);
     let ended = catch_unwind(AssertUnwindSafe(|| sim.block_on(live(&farm)))).map_err(|panic| {
@@ -125,10 +138,8 @@ pub fn run(seed: u64, options: &Options) -> Run {
 
 async fn live(farm: &Rc<Farm>) {
     let plan = Plan { slots: Some(farm.scenario.slots), journal_bytes: Some(4 * MIB) };
-    let disk = farm.connect("iqn.2027-01.sim:mkfs").await.expect("the disk is up");
-    allmend_fs::mkfs(&disk, plan, false).await.expect("mkfs failed");
-    disk.close();
-    farm.disk.set_faults(farm.scenario.calm_disk.clone());
+    farm.make_volume(plan).await;
+    farm.disks().for_each(|disk| disk.set_faults(farm.scenario.calm_disk.clone()));
     for host in &farm.hosts {
         spawn(mount::supervise(farm.clone(), *host));
     }
@@ -162,7 +173,8 @@ async fn live(farm: &Rc<Farm>) {
     farm.until("every node is mounted, the dead are recovered and every call has ended", all_are_idle).await;
 
     if farm.scenario.growths > 0 {
-        on_any_node(farm, "the growth is finished", async |_, _, fs| fs.grow(None).await.ok()).await;
+        on_any_node(farm, "the growth is finished", async |farm, _, fs| farm.grow(&fs, None).await.ok())
+            .await;
     }
     let mut files = on_any_node(farm, "everything is read back", async |farm, mount, fs| {
         let Some(machine) = mount.machine.borrow().clone() else {
@@ -172,6 +184,16 @@ async fn live(farm: &Rc<Farm>) {
         fs.sync().await.ok().map(|()| farm.layout().files + files)
     })
     .await;
+    let keeps_snapshots = farm.scenario.has_snapshots && one_in(2);
+    if farm.scenario.has_snapshots {
+        on_any_node(farm, "the snapshots are read", async |farm, _, fs| farm.read_snapshots(&fs).await).await;
+        if !keeps_snapshots {
+            on_any_node(farm, "the snapshots' blocks are free", async |_, _, fs| {
+                snapshots::delete_all(&fs).await
+            })
+            .await;
+        }
+    }
     if farm.scenario.has_trash {
         files += on_any_node(farm, "the attic is restored", async |farm, mount, fs| {
             trash::check_attic(&farm, &mount, &fs).await
@@ -195,7 +217,8 @@ async fn live(farm: &Rc<Farm>) {
         on_any_node(farm, "the famine's files are removed", async |farm, _, fs| end_famine(&farm, &fs).await)
             .await;
     }
-    let exhausts = farm.scenario.workload.is_none()
+    let exhausts = !keeps_snapshots
+        && farm.scenario.workload.is_none()
         && farm.scenario.volume_bytes < 1024 * MIB
         && (farm.scenario.free_blocks.is_some() || one_in(4));
     if exhausts {
@@ -210,7 +233,15 @@ async fn live(farm: &Rc<Farm>) {
         })
         .await;
     }
-    if farm.scenario.free_blocks.is_none() && farm.scenario.workload.is_none() && !exhausts && one_in(4) {
+    // The reserves of one LUN are of no use to another.
+    let is_one_pool = farm.further.is_empty();
+    if farm.scenario.free_blocks.is_none()
+        && farm.scenario.workload.is_none()
+        && !exhausts
+        && is_one_pool
+        && !keeps_snapshots
+        && one_in(4)
+    {
         thin::fill_disk(farm).await;
         farm.until("every node is mounted on the full disk", all_are_idle).await;
         on_any_node(farm, "the files that filled the disk are deleted", async |farm, _, fs| {
@@ -218,7 +249,12 @@ async fn live(farm: &Rc<Farm>) {
         })
         .await;
     }
-    check_volume(farm, files, exhausts).await;
+    let usage = check_volume(farm, files, exhausts).await;
+    assert!(
+        keeps_snapshots || usage.snapshot_blocks == 0,
+        "deleted snapshots keep {} blocks",
+        usage.snapshot_blocks
+    );
 }
 
 /// Has a node do `work`; and another if that comes to nothing, for a partition's verdict may yet fall.
@@ -244,7 +280,7 @@ async fn on_any_node<T: 'static>(
 }
 
 /// Ends every node, cleanly or not, and has `fsck` agree with what the clients saw.
-async fn check_volume(farm: &Farm, named_files: u64, is_full: bool) {
+async fn check_volume(farm: &Farm, named_files: u64, is_full: bool) -> allmend_fsck::Usage {
     farm.is_closing.set(true);
     if !one_in(4) {
         farm.running().iter().for_each(|mount| mount.tell_to_leave(farm));
@@ -263,10 +299,11 @@ async fn check_volume(farm: &Farm, named_files: u64, is_full: bool) {
     let counts = named_files
         ..=named_files + usage.orphans + u64::from(farm.scenario.has_quotas || farm.scenario.has_trash);
     assert!(
-        counts.contains(&(usage.files - usage.in_trash)),
+        counts.contains(&(usage.files - usage.in_trash - usage.snapshot_files)),
         "fsck: {named_files} files have names, but: {report}"
     );
     let has_space = usage.orphans > 0 || usage.used_blocks + FULL_SLACK_BLOCKS < usage.space_blocks;
     let has_space = has_space || usage.in_trash > 1 + u64::from(farm.scenario.slots) + farm.scenario.growths;
     assert!(!(is_full && has_space), "false ENOSPC: there was space to be had at the end: {report}");
+    usage
 }

@@ -49,11 +49,15 @@ pub struct Scenario {
     pub free_blocks: Option<u64>,
     /// How many times the disk is enlarged, each time in a rush, and a node told to grow the volume.
     pub growths: u64,
+    /// On how many LUNs the volume ends, if it is opened as a mount opens it. The first growth adds the last of them.
+    pub luns: Option<u8>,
     /// Whether quotas are added and removed meanwhile, and whether the volume is scrubbed.
     pub has_quotas: bool,
     pub has_scrubs: bool,
     /// Whether what is removed goes to a trash.
     pub has_trash: bool,
+    /// Whether snapshots are taken, read and deleted meanwhile.
+    pub has_snapshots: bool,
     pub journal: allmend_journal::Config,
     pub cache_bytes: usize,
     pub unmapping: Unmapping,
@@ -119,6 +123,13 @@ impl Scenario {
         }
     }
 
+    /// The name with this `number` in `plot`.
+    pub fn spell(&self, plot: usize, number: u8) -> Vec<u8> {
+        let mut name = format!("{plot}.{number}").into_bytes();
+        name.resize(self.name_bytes, b'_');
+        name
+    }
+
     pub fn kills_programs(&self) -> bool {
         self.workload.as_ref().is_some_and(|workload| workload.kills.is_some())
     }
@@ -143,9 +154,11 @@ impl Scenario {
                 + if free_blocks.is_none() && one_in(4) { 8192 } else { 256 } * MIB,
             free_blocks,
             growths: weighted(&[(10, 0), (1, 1), (1, 2)]),
+            luns: None,
             has_quotas: false,
             has_scrubs: false,
             has_trash: false,
+            has_snapshots: false,
             journal: draw_journal(),
             // A run lasts a few seconds. But zeros in all free space would hide a file that shows old bytes.
             rejoins: seed % 5 == 3,

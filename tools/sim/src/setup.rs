@@ -59,6 +59,10 @@ pub async fn lay_out(farm: &Farm, fs: &Fs) -> Result<Layout> {
         common.fixed_names.sort();
     }
     let attic = if scenario.has_trash { trash::lay_out(farm, fs, yard).await? } else { None };
+    if scenario.has_snapshots {
+        fs.enable_features(&[allmend_format::Feature::Snapshots]).await.expect("it is turned on");
+        farm.budget.charge(crate::snapshots::SLOT_BLOCKS * (u64::from(scenario.slots) + scenario.growths));
+    }
     if let Some(free_blocks) = scenario.free_blocks {
         let blocks = fs.statfs().await?.free_blocks - free_blocks;
         fs.allocate(&ballast, Allocate::Reserve { keep_size: false }, 0, blocks * BLOCK).await?;

@@ -99,7 +99,13 @@ pub async fn check_attic(farm: &Farm, mount: &Rc<Mount>, fs: &Fs) -> Option<u64>
 }
 
 async fn restore(mount: &Mount, fs: &Fs, top: FileId) -> Result<()> {
-    let query = TrashQuery { path: Vec::new(), since: None, before: None, action: TrashAction::Restore };
+    let query = TrashQuery {
+        path: Vec::new(),
+        since: None,
+        trusts_clocks: false,
+        before: None,
+        action: TrashAction::Restore,
+    };
     let mut job = TrashJob::new(top, query)?;
     while !job.has_ended() {
         expect_member(mount)?;

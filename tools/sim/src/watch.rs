@@ -5,6 +5,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use allmend_disk::simulated::SimDisk;
 use allmend_env::{sim, sleep};
 use allmend_format::{GroupId, Slot};
 use allmend_fs::{Fs, Lock};
@@ -56,14 +57,17 @@ impl Farm {
         }
     }
 
-    /// To be called before the disk's process ends, and its counters with it.
-    pub fn before_disk_restart(&self) {
+    /// To be called before the process of `disk` ends, and its counters with it.
+    pub fn before_restart_of(&self, disk: &SimDisk) {
         self.check_fences();
-        self.watch.admitted.borrow_mut().values_mut().for_each(|admitted| *admitted = 0);
+        let others = admitted_by(self.disks().filter(|other| other.host() != disk.host()));
+        for (name, admitted) in self.watch.admitted.borrow_mut().iter_mut() {
+            *admitted = others.get(name).copied().unwrap_or(0);
+        }
     }
 
     fn admitted(&self) -> BTreeMap<String, u64> {
-        self.disk.report().initiators.into_iter().map(|it| (it.name, it.counters.admitted)).collect()
+        admitted_by(self.disks())
     }
 
     /// The mounts that hold `lock` under a valid lease. Panics if they conflict.
@@ -109,4 +113,13 @@ impl Farm {
             }
         }
     }
+}
+
+/// How many writes of each initiator `disks` have accepted, on all its paths.
+fn admitted_by<'a>(disks: impl Iterator<Item = &'a SimDisk>) -> BTreeMap<String, u64> {
+    let mut admitted = BTreeMap::new();
+    for session in disks.flat_map(|disk| disk.report().initiators) {
+        *admitted.entry(session.name).or_default() += session.counters.admitted;
+    }
+    admitted
 }

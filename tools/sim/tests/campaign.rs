@@ -46,6 +46,21 @@ fn every_promise_holds_with_a_trash_and_a_tree_comes_back_from_it() {
     );
 }
 
+#[test]
+fn every_snapshot_has_what_the_model_had_and_leaves_nothing_behind() {
+    let options = Options { snapshots: true, trash: true, quotas: true, scrubs: true, ..Options::default() };
+    expect_no_failure(
+        Campaign::run(0..200, cores().min(8), &options, |_, _, _| true),
+        "--snapshots --trash --quotas --scrubs ",
+    );
+}
+
+#[test]
+fn every_promise_holds_on_several_luns_and_while_one_is_added() {
+    let options = Options { luns: true, scrubs: true, ..Options::default() };
+    expect_no_failure(Campaign::run(0..200, cores().min(8), &options, |_, _, _| true), "--luns --scrubs ");
+}
+
 fn expect_no_failure(campaign: Campaign, flags: &str) {
     println!("{campaign}");
     if let Some((seed, failure)) = campaign.failures.first_key_value() {
@@ -71,11 +86,12 @@ fn one_seed_gives_one_trace() {
 #[test]
 fn every_planted_bug_is_caught() {
     for bug in Bug::ALL.iter().copied().filter(|bug| !bug.is_in_adapter()) {
-        let options = Options { plant: Some(bug), ..Options::default() };
+        let sound = Options { snapshots: bug.needs_snapshots(), ..Options::default() };
+        let options = Options { plant: Some(bug), ..sound.clone() };
         let campaign = Campaign::run(0..3000, cores().min(4), &options, |_, run, _| run.failure.is_none());
         let (seed, failure) =
             campaign.failures.first_key_value().unwrap_or_else(|| panic!("{bug} went unseen"));
-        assert_eq!(run(*seed, &Options::default()).failure, None, "seed {seed} fails without {bug} too");
+        assert_eq!(run(*seed, &sound).failure, None, "seed {seed} fails without {bug} too");
         println!("{bug}, seed {seed}: {}", failure.lines().next().unwrap());
     }
 }

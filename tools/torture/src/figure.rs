@@ -9,7 +9,7 @@ pub const COMMIT_TIME: Micros = SECOND;
 /// How long a call on files that the dead never touched may take: "some tens of milliseconds".
 pub const BYSTANDER_TIME: Micros = SECOND / 10;
 
-/// A figure that `docs/promises.md` gives.
+/// A figure that `tests/promises/list.md` gives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub enum Figure {
     /// D6.

@@ -71,6 +71,24 @@ pub enum Via {
     Open,
     Descriptor,
     Stat,
+    /// As the first two, by a descriptor that may use the page cache: one that is read-only, without `O_DIRECT`.
+    CachedOpen,
+    CachedDescriptor,
+}
+
+impl Via {
+    pub fn is_cached(self) -> bool {
+        matches!(self, Self::CachedOpen | Self::CachedDescriptor)
+    }
+
+    /// The promise that a stale answer breaks.
+    pub fn promise(self) -> Promise {
+        match self {
+            Self::Open | Self::CachedOpen => Promise::FreshOpen,
+            Self::Descriptor | Self::CachedDescriptor => Promise::FreshDescriptor,
+            Self::Stat => Promise::FreshStat,
+        }
+    }
 }
 
 /// What a rename does to a target that exists.

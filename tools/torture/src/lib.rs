@@ -5,7 +5,7 @@
 //! the `timeline`. Afterwards `check` holds the two against each `promise`.
 //!
 //! This crate depends on no part of the file system, and was written from the documents alone: it should share
-//! none of its mistakes. `docs/reliability.md` describes the checks.
+//! none of its mistakes. `tools/torture/README.md` describes the checks.
 
 pub mod calls;
 mod check;

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use allmend_rig::WRITABLE_MAPPINGS;
+use allmend_rig::{BUFFERED, WRITABLE_MAPPINGS};
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 
@@ -53,7 +53,7 @@ pub struct Options {
     /// attributes, and the faults `link`, `blip` and `fence`
     // It checks more promises; what it alone finds was not measured. Off, to keep a plain run short, which goes on
     // until it has had each fault. Turn it on before a release. It has no entry of its own in the journal: see
-    // `docs/reliability.md`.
+    // `tools/torture/README.md`.
     #[arg(long)]
     pub fine_print: bool,
     /// Add the faults `overrun` and `recount`, which set quotas. With --rejoin, put the jobs under a quota
@@ -66,11 +66,16 @@ pub struct Options {
     // orphans are freed. See `journal/decisions/trash.md`.
     #[arg(long)]
     pub trash: bool,
+    /// Take a snapshot before each fault and another during it, and read the first afterwards on every node
+    // Off, since the usual run is of a volume without snapshots. Turn it on after a change of transactions, of
+    // write-backs or of the sweep. See `journal/decisions/snapshots.md`.
+    #[arg(long, conflicts_with = "rejoin")]
+    pub snapshots: bool,
     /// Add clients that check times, former owners, capabilities, sendfile, flock, long names and files that
     /// have no name
     // It checks more promises; what it alone finds was not measured. Off, to keep a plain run light. Turn it on
     // after a change of `crates/fuse`, and before a release. It has no entry of its own in the journal: see
-    // `docs/reliability.md`.
+    // `tools/torture/README.md`.
     #[arg(long)]
     pub corners: bool,
     /// Add clients that race at the kernel's edge: io_uring, claims by rename, saves under a reader, users who
@@ -117,6 +122,12 @@ pub struct Options {
     // `journal/bugs/a-hung-controller-held-up-bystanders.md`.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=4))]
     pub controllers: u16,
+    /// On how many LUNs the volume lies, each a disk of its own. With several, the faults of the disk strike any one, the
+    /// fault `held-write` is added, and the last LUN is added under load by `add-lun`
+    // Off, to keep a plain run short. Turn it on after a change of `crates/luns` or of fencing, and before a release. See
+    // `journal/decisions/several-luns.md`.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=8))]
+    pub luns: u16,
     /// How the disk behaves between faults, as for `allmend disk serve --preset`
     #[arg(long, default_value = "nasty")]
     pub disk_preset: String,
@@ -149,6 +160,8 @@ impl Options {
     /// Adds what was asked for to the `command` that mounts `node`.
     pub(crate) fn adjust_mount(&self, node: usize, command: &mut Command) {
         command.env(WRITABLE_MAPPINGS, self.writable_mappings.contains(node).to_string());
+        // A node that confirms every change has less to get wrong.
+        command.env(BUFFERED, (node % 4 != 3).to_string());
         command.args(&self.mount_args);
     }
 
@@ -187,12 +200,17 @@ impl Options {
         self.size.unwrap_or(512 * MIB + self.slots() * (32 * MIB + self.journal_size))
     }
 
+    pub(crate) fn lun_bytes(&self) -> u64 {
+        (self.size_bytes() / u64::from(self.luns)).next_multiple_of(4096).max(256 * MIB)
+    }
+
     pub(crate) fn faults(&self) -> Vec<Fault> {
         let is_usual = |fault: &Fault| match fault {
             Fault::Full => self.size_bytes() <= FILLABLE_BYTES,
             Fault::Link | Fault::Blip | Fault::Fence => self.fine_print,
             Fault::Failover | Fault::SlowFailover | Fault::DeadlyFailover => self.controllers > 1,
             Fault::Overrun | Fault::Recount => self.quotas,
+            Fault::AddLun | Fault::HeldWrite => self.luns > 1,
             Fault::Undelete => self.trash,
             Fault::Brim | Fault::Grow => false,
             _ => true,
@@ -218,6 +236,7 @@ impl Options {
             .filter(needs_another)
             .copied()
             .chain(without_deep_paths)
+            .chain((!self.snapshots).then_some(Promise::SnapshotStays))
             .chain(without_crowd)
             .chain(Repertoire::FinePrint.promises().filter(|_| !self.fine_print))
             .chain(Repertoire::Corners.promises().filter(|_| !self.corners))

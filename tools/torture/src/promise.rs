@@ -93,5 +93,6 @@ promises! {
     QuotaHolds: "a quota refuses writes at its limit, give or take a dead node's allowance",
     QuotaCounted: "a tree's count is finished, whichever node dies meanwhile",
     ComesBack: "a tree comes back from the trash the same, whichever nodes die meanwhile",
+    SnapshotStays: "a snapshot reads the same on every node, whatever fails meanwhile",
     ContestedName: "a name that users fight over gives only a local file system's errors",
 }

@@ -85,11 +85,14 @@ fn record(options: &Options, dir: &Path) -> Result<Timeline> {
 
 /// The course of a run. An error abandons it.
 fn torture(rig: &mut Rig) -> Result<()> {
-    rig.start_disk()?;
+    rig.start_disks()?;
     rig.format()?;
     rig.revive()?;
     let first = rig.mounts().remove(0);
     fs::create_dir(first.root()).context("cannot make a directory on a new volume")?;
+    if rig.options.snapshots {
+        rig.enable_snapshots(&first)?;
+    }
     let new = rig.errand(&first, Client::space)?.context("cannot ask a new volume for its size")?;
     rig.errand(&first, Client::populate)?.context("cannot make the shared files")?;
     ensure!(share_out(rig, Client::populate_extras)?, "cannot make the deep paths or the library");

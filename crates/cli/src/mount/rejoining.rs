@@ -48,7 +48,16 @@ impl Args {
                         .ok(),
                     None => None,
                 };
-                return self.serve_session(&fs, session, metrics, (quit, signals), Some(link)).await;
+                let serve = self.serve_session(&fs, session, metrics, (quit, signals), Some(link));
+                let alert = async {
+                    self.alert_if_unfit(&fs).await;
+                    std::future::pending().await
+                };
+                return tokio::select! {
+                    biased;
+                    served = serve => served,
+                    never = alert => never,
+                };
             }
             Ok(None) => {
                 tracing::info!("{dir} has been unmounted");
@@ -134,9 +143,7 @@ impl Args {
             None => {
                 let (disk, superblock) = self.await_disk().await;
                 self.expect_same(&superblock, volume)?;
-                if let Some(beat) = link.last_beat()
-                    && beat.is_undone(&disk, &superblock).await
-                {
+                if has_been_put_back(link, &disk, &superblock).await {
                     return Err(allmend_cluster::Stopped::RolledBack.into());
                 }
                 wait_for_peers(&disk, &superblock, &config.cluster).await?;
@@ -148,7 +155,8 @@ impl Args {
     }
 
     async fn reach_disk(&self) -> Result<(Disk, Superblock)> {
-        let disk = self.disk.connect_for_streams(self.read_sessions).await?;
+        // A successor knows its disk.
+        let disk = self.disk.connect_for_streams(self.read_sessions, false).await?;
         let superblock = allmend_fs::read_superblock(&disk).await?;
         Ok((disk, superblock))
     }
@@ -186,6 +194,13 @@ fn may_pass(error: &anyhow::Error, link: &Link) -> bool {
         Some(VolumeError::Cluster(Listen { .. })) => !link.is_upgrade(),
         _ => false,
     }
+}
+
+/// Whether `disk` lacks the last heartbeat or commit of the mount's earlier nodes. A journal that cannot be read proves nothing.
+async fn has_been_put_back(link: &Link, disk: &Disk, superblock: &Superblock) -> bool {
+    let lacks_beat = async || Some(link.last_beat()?.is_undone(disk, superblock).await);
+    let lacks_commit = async || link.last_commit()?.is_undone(disk, superblock).await.ok();
+    lacks_beat().await == Some(true) || lacks_commit().await == Some(true)
 }
 
 /// How a successor that has met this `error` asks for another. `None` if that would do no better.

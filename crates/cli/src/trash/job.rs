@@ -55,8 +55,13 @@ impl Place {
         period: Period,
         mut hear: impl FnMut(Option<TrashEvent>),
     ) -> Result<()> {
-        let query =
-            TrashQuery { path: self.names.clone(), since: period.since, before: period.before, action };
+        let query = TrashQuery {
+            path: self.names.clone(),
+            since: period.since,
+            before: period.before,
+            trusts_clocks: period.trusts_clocks || period.before.is_some(),
+            action,
+        };
         let way = query.destination().iter().scan(self.mount.clone(), |path, name| {
             path.push(OsStr::from_bytes(name));
             path.symlink_metadata().is_ok_and(|it| it.is_dir()).then(|| path.clone())

@@ -74,7 +74,6 @@ pub fn explain(errno: Errno) -> anyhow::Error {
         Errno::NOPKG => anyhow!(
             "the volume lacks the feature; upgrade every node, and run `allmend features enable URL trash`"
         ),
-        Errno::OPNOTSUPP => anyhow!("this mount's node is of a release without a trash; upgrade it"),
         other => crate::quota::explain(other),
     }
 }

@@ -159,6 +159,9 @@ fn advice(obstacle: Obstacle) -> &'static str {
         Obstacle::Withheld => "the directory had more than you may see; ask its owner or root",
         Obstacle::Damaged => "a part of it, or of the trash, cannot be read; the node's log says why",
         Obstacle::Replaced => "a later save has the name; give another path with --to to get the earlier one",
+        Obstacle::Unordered => {
+            "it has several versions, and only the nodes' clocks say which is the latest; `allmend trash list` shows them, and --trust-clocks takes the last"
+        }
         Obstacle::NoDirectory => {
             "its directory is missing, or a file has that name; make it, or give another path with --to"
         }

@@ -1,5 +1,4 @@
-//! Whether a fence can be proved on a disk. `mkfs` refuses one on which it cannot. Nothing else does, so a volume that
-//! exists still mounts there, and falls back on slower proofs.
+//! Whether a disk is fit for a volume. `mkfs` refuses one that is not, and so does a mount (see `mount_trials`).
 
 use allmend_device::{Disk, Doubt, Finding, Verdict};
 
@@ -33,16 +32,13 @@ impl Room {
 #[allmend_env::boxed]
 pub async fn read_claims(disk: &Disk) -> Result<Vec<Finding>> {
     let has = disk.capabilities().await?;
-    let finding = |(has, need)| match has {
-        true => Finding { need, verdict: Verdict::Met },
-        false => Finding { need, verdict: Verdict::Unmet("Use a target that has it".to_owned()) },
-    };
+    let finding = |(has, need)| Finding { need, verdict: Verdict::of(has, "Use a target that has it") };
     let claims = [
         (has.all_registrants, "the write-exclusive, all-registrants persistent reservation"),
         (has.aptpl, "reservations that last through a loss of power (APTPL)"),
         (has.compare_and_write, "COMPARE AND WRITE"),
     ];
-    Ok(claims.map(finding).into_iter().chain([disk.examine_cache().await?]).collect())
+    Ok(claims.map(finding).into_iter().chain(disk.examine_settings().await?).collect())
 }
 
 /// Fences a made-up node, and sees whether there is room for so many `nodes`. It leaves every sector, the keys and the
@@ -92,13 +88,17 @@ pub async fn check_can_fence(disk: &Disk) -> Result<()> {
 #[allmend_env::boxed]
 pub async fn prove_can_fence(disk: &Disk) -> Result<()> {
     trial_keys::remove(disk).await?;
-    let findings = disk.try_fence(trial_keys::draw().0, Doubt::WhatCanVary).await?;
-    for Finding { need, verdict } in &findings {
+    conclude(&disk.try_fence(trial_keys::draw().0, Doubt::WhatCanVary).await?)
+}
+
+/// Logs what trials have left open, and fails if the disk lacks something.
+pub(crate) fn conclude(findings: &[Finding]) -> Result<()> {
+    for Finding { need, verdict } in findings {
         if let Verdict::Unknown(why) = verdict {
             tracing::warn!("cannot tell whether the disk has {need}. {why}");
         }
     }
-    refuse_if_unmet(&findings)
+    refuse_if_unmet(findings)
 }
 
 fn refuse_if_unmet(findings: &[Finding]) -> Result<()> {

@@ -77,6 +77,16 @@ impl Exclusive {
         &self.mended
     }
 
+    /// The number of the view. Nobody has had the volume between two holds unless it has risen by more than two.
+    pub fn view_number(&self) -> u64 {
+        self.me.views.number()
+    }
+
+    /// The key that keeps the reservation in place.
+    pub fn sentinel(&self) -> ReservationKey {
+        self.me.views.roster().head.sentinel
+    }
+
     /// Whether the disk had lost its reservation, and has been given a new one.
     pub fn reserved_again(&self) -> bool {
         self.reserved_again
@@ -101,8 +111,11 @@ impl Exclusive {
     /// Lets nodes mount again. The session can no longer write.
     #[allmend_env::boxed]
     pub async fn release(self) -> Result<()> {
-        drop(self.witness);
         let me = &self.me;
+        if self.witness.is_some() {
+            me.tick_luns().await?;
+        }
+        drop(self.witness);
         me.views.edit(|roster| _ = roster.head.exclusive.take_if(|key| *key == me.key)).await?;
         me.unregister().await
     }

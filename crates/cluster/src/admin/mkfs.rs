@@ -12,6 +12,7 @@ use allmend_format::{InSector, SECTOR_BYTES, Slot, Superblock, TABLE_SLOTS, by_t
 
 use crate::admin::check_disk::prove_can_fence;
 use crate::admin::mounted::refuse_if_anybody_lives;
+use crate::liveness::luns::is_everywhere;
 use crate::liveness::registrant::{our_keys, register_key, withdraw};
 use crate::recovery::fence::{fence_all_but, fence_keys};
 use crate::view::store;
@@ -144,5 +145,5 @@ pub(crate) async fn reserve(disk: &Disk) -> Result<()> {
 /// Whether the reservation stands, and will outlast the last unmount.
 pub(crate) async fn is_reserved(disk: &Disk, sentinel: ReservationKey) -> Result<bool> {
     let stands = disk.is_reserved().await?;
-    Ok(stands && disk.read_keys().await?.contains(&sentinel.0))
+    Ok(stands && is_everywhere(disk, sentinel).await?)
 }

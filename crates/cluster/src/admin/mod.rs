@@ -5,5 +5,6 @@ pub(crate) mod exclusive;
 pub(crate) mod fence;
 pub(crate) mod mend;
 pub(crate) mod mkfs;
+pub(crate) mod mount_trials;
 pub(crate) mod mounted;
 pub(crate) mod status;

@@ -22,6 +22,9 @@ pub struct Status {
     pub volume: String,
     /// The number of the current view.
     pub view: u64,
+    /// The key that keeps the reservation in place.
+    #[serde(skip)]
+    pub sentinel: ReservationKey,
     /// Whether the reservation that keeps fenced nodes out stands.
     pub reserved: bool,
     /// How many keys are registered: one for each node, and the sentinel.
@@ -119,15 +122,17 @@ pub async fn status(disk: &Disk, superblock: &Superblock) -> Result<Status> {
     let describe = |((slot, control), beats)| describe(slot, control, &roster, &keys, beats);
     // The volume may have grown since the caller read its superblock.
     let exists = |it: &SlotStatus| it.slot.0 < superblock.open_slots || it.state != SlotState::Free;
+    let tool = roster.head.exclusive.filter(|key| !key.is_for_a_successor());
     Ok(Status {
         volume: superblock.volume.to_string(),
         view: roster.head.number,
+        sentinel: roster.head.sentinel,
         reserved: disk.is_reserved().await?,
         keys: BTreeSet::from_iter(&keys).len(),
         registrations: keys.len(),
         paths: disk.stats().paths,
-        exclusive: roster.head.exclusive.is_some(),
-        exclusive_is_silent: match roster.head.exclusive {
+        exclusive: tool.is_some(),
+        exclusive_is_silent: match tool {
             Some(key) => !beats_in_lobby(disk, superblock, key).await?,
             None => false,
         },

@@ -10,8 +10,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{pause_for, reached, sleep};
+use allmend_format::NodeId;
 use allmend_format::view::Roster;
-use allmend_format::{Feature, NodeId};
 use bytes::Bytes;
 use tokio::sync::Notify;
 
@@ -20,8 +20,6 @@ use crate::detection::watch::ATTEMPTS;
 use crate::liveness::registrant::Registrant;
 use crate::view::petition::Petition;
 use crate::{Channel, Result};
-
-const PETITIONS: Channel = Channel(3);
 
 /// Among so few, a race is over sooner than a connection to the clerk is made.
 pub(crate) const RACERS_MAX: usize = 96;
@@ -82,7 +80,7 @@ impl Registrant {
     fn clerk(&self) -> Option<NodeId> {
         let roster = self.views.roster();
         let is_large = roster.members().nth(RACERS_MAX).is_some();
-        let is_known = self.to_clerk.get().is_some() && self.features.get().is_active(Feature::EarlyFences);
+        let is_known = self.to_clerk.get().is_some();
         let first = roster.members().find(|(_, state)| state.is_trusted());
         first.filter(|_| is_large && is_known).map(|(node, _)| node)
     }
@@ -93,7 +91,7 @@ pub(crate) async fn serve_as_clerk(node: Rc<Node>) {
     let Node { me, peers, .. } = &*node;
     let sender = Rc::downgrade(peers);
     let send = move |clerk, bytes| {
-        sender.upgrade().iter().for_each(|peers| peers.send(clerk, PETITIONS, Bytes::clone(&bytes)))
+        sender.upgrade().iter().for_each(|peers| peers.send(clerk, Channel::Petitions, Bytes::clone(&bytes)))
     };
     let _ = me.to_clerk.set(Box::new(send));
 
@@ -103,7 +101,7 @@ pub(crate) async fn serve_as_clerk(node: Rc<Node>) {
         inbox.0.borrow_mut().extend(std::iter::from_fn(|| Petition::decode(&mut bytes)).map(|it| (it, from)));
         inbox.1.notify_one();
     };
-    peers.router.on_message(PETITIONS, Rc::new(receive));
+    peers.router.on_message(Channel::Petitions, Rc::new(receive));
     loop {
         desk.1.notified().await;
         let petitions = desk.0.take();

@@ -20,9 +20,6 @@ use crate::cluster::Node;
 use crate::liveness::ring::guardian_of;
 use crate::sectors::slots::Reading;
 
-/// Tells a guardian that the sender is waiting for the node in a slot.
-const WAITING: Channel = Channel(0);
-
 /// A machine is dark if it has left so many knocks in a row unanswered.
 const KNOCKS: u32 = 2;
 const KNOCK_TIME: Duration = Duration::from_millis(200);
@@ -54,7 +51,7 @@ pub(crate) fn listen_for_waiters(node: &Rc<Node>) {
             .borrow_mut()
             .extend(ring.wards.iter().filter(|ward| slot == ward.slot.0.to_le_bytes()[..]));
     };
-    node.peers.router.on_message(WAITING, Rc::new(note));
+    node.peers.router.on_message(Channel::Waiting, Rc::new(note));
 }
 
 /// Tells the guardian of each void node that this one is waiting for, once.
@@ -69,7 +66,11 @@ pub(crate) fn tell_guardians(node: &Node) {
             && let Some(guardian) = guardian_of(&roster, suspect)
             && told.borrow_mut().insert((suspect, guardian))
         {
-            node.peers.send(guardian, WAITING, Bytes::copy_from_slice(&suspect.slot.0.to_le_bytes()));
+            node.peers.send(
+                guardian,
+                Channel::Waiting,
+                Bytes::copy_from_slice(&suspect.slot.0.to_le_bytes()),
+            );
         }
     }
 }

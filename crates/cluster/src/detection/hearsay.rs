@@ -19,9 +19,6 @@ use crate::cluster::Node;
 use crate::sectors::slots::Reading;
 use crate::{Channel, Cluster, Stopped, Visit};
 
-/// Asks whether a node is expired or gone. If so, the answer is the key of the one who says so, and otherwise empty.
-const IS_OVER: Channel = Channel(2);
-
 /// How often a node without the disk asks, and how long each question may take.
 const PERIOD: Duration = Duration::from_secs(1);
 
@@ -30,7 +27,7 @@ const KNOWN_MIN: usize = 3;
 
 pub(crate) fn answer_the_fenced(cluster: &Cluster) {
     let me = Rc::downgrade(&cluster.0.me);
-    cluster.serve_visitors(IS_OVER, move |question| {
+    cluster.serve_visitors(Channel::IsOver, move |question| {
         let answer =
             me.upgrade().filter(|me| decode(question).is_some_and(|node| me.views.roster().is_over(node)));
         std::future::ready(answer.map_or_else(Bytes::new, |me| me.key.0.to_le_bytes().to_vec().into()))
@@ -93,6 +90,6 @@ async fn says_it_is_over(
     let stream = net::connect(address, node.peers.source_for(address)).await.ok()?;
     let mut visit = Visit::begin(stream, &node.me.superblock, peer).await.ok()?;
     let question = [&node.id.slot.0.to_le_bytes()[..], &node.id.generation.to_le_bytes()].concat();
-    let answer = visit.ask(IS_OVER, &question).await.ok()?;
+    let answer = visit.ask(Channel::IsOver, &question).await.ok()?;
     Some(answer == key.0.to_le_bytes()[..])
 }

@@ -22,9 +22,6 @@ use crate::liveness::silence::Silence;
 use crate::sectors::slots::Reading;
 use crate::{Channel, Cluster, Visit};
 
-/// Asks a node how often it has heard from the disk.
-const HEARD: Channel = Channel(1);
-
 /// How often it is asked, and how long it has for each answer.
 const PERIOD: Duration = Duration::from_secs(1);
 /// A node is stranded when it has heard nothing for this many times [`Timing::fence_after`](crate::Timing).
@@ -34,7 +31,7 @@ const PATIENCE_MIN: Duration = Duration::from_secs(15);
 
 pub(crate) fn answer_observers(cluster: &Cluster) {
     let disk = cluster.disk().clone();
-    cluster.serve_visitors(HEARD, move |_| {
+    cluster.serve_visitors(Channel::Heard, move |_| {
         std::future::ready(Bytes::copy_from_slice(&disk.times_heard().to_le_bytes())).boxed_local()
     });
 }
@@ -61,14 +58,14 @@ impl Stranding {
         is_due
     }
 
-    /// Asks `node`, from the address `source`. No answer, as from an older release, adds nothing.
+    /// Asks `node`, from the address `source`. No answer adds nothing.
     pub async fn ask(self: Rc<Self>, me: &Registrant, node: NodeId, source: Option<IpAddr>) {
         let began = me.clock.now();
         let question = async {
             let address = me.control(node.slot, Reading::Hint).await.ok()?.tenant_if(node)?.address;
             let stream = net::connect(address, source.filter(|ip| ip.is_ipv4() == address.is_ipv4())).await;
             let mut visit = Visit::begin(stream.ok()?, &me.superblock, node).await.ok()?;
-            Some(u64::from_le_bytes(*visit.ask(HEARD, &[]).await.ok()?.first_chunk()?))
+            Some(u64::from_le_bytes(*visit.ask(Channel::Heard, &[]).await.ok()?.first_chunk()?))
         };
         let Ok(Some(count)) = timeout(PERIOD, question).await else { return };
         let since = self.last.get().filter(|(last, _)| *last == count).map_or(me.clock.now(), |(_, at)| at);

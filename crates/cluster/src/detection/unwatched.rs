@@ -69,7 +69,12 @@ pub(crate) async fn find_dead(
 }
 
 /// Calls `node` at `address`, only to see whether it is there.
-async fn knock(me: &Registrant, node: NodeId, address: SocketAddr, own_address: Option<SocketAddr>) -> Port {
+pub(crate) async fn knock(
+    me: &Registrant,
+    node: NodeId,
+    address: SocketAddr,
+    own_address: Option<SocketAddr>,
+) -> Port {
     if own_address == Some(address) {
         return Port::Refuses;
     }

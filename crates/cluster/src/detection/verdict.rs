@@ -3,7 +3,7 @@
 //! | its port | and it                                         | is fenced when its heartbeat has stood still for |
 //! |----------|------------------------------------------------|--------------------------------------------------|
 //! | refuses  |                                                | its lease                                        |
-//! | silent   | will rejoin, and fell silent everywhere at once | what it has stated, in calm times               |
+//! | silent   | will rejoin, and fell silent everywhere at once | what it has stated, in calm times, unless its watchdog vouches for it |
 //! | silent   | is dark, and somebody is waiting for it        | half of `fence_after`                            |
 //! | silent   |                                                | `fence_after`                                    |
 //! | answers  | has one way to the disk                        | twice `fence_after`                              |
@@ -17,6 +17,7 @@ use std::time::Duration;
 use allmend_format::view::State;
 
 use crate::Timing;
+use crate::detection::vouching::Word;
 use crate::liveness::silence::Port;
 
 /// No unrest delays the fence of a silent node beyond this, so that a dead one is still recovered within 30 s.
@@ -50,6 +51,7 @@ pub(crate) struct Observations {
     pub is_dark_and_awaited: bool,
     pub lags: bool,
     pub is_stranded: bool,
+    pub word: Word,
     /// See `unrest`.
     pub stretch: f64,
 }
@@ -107,9 +109,14 @@ pub(crate) fn judge(seen: &Observations, timing: &Timing) -> Verdict {
     };
     let dark = seen.is_dark_and_awaited.then(|| stretched(fence_after / 2).saturating_sub(seen.silence));
     let short = seen.stated_patience.filter(|_| is_calm && fell_silent_at_once(seen, timing));
-    let short = short
-        .map(|stated| stated.max(seen.fair_patience))
-        .map(|patience| of_silent_port(patience, patience / 3));
+    let short = short.map(|stated| stated.max(seen.fair_patience)).and_then(|patience| {
+        let for_watchdog = match seen.word {
+            Word::Nothing => Duration::ZERO,
+            Word::Awaited(time) => (patience / 3).saturating_sub(time),
+            Word::Vouches => return None,
+        };
+        Some(of_silent_port(patience, patience / 3).max(for_watchdog))
+    });
 
     let waits = [(Some(usual), Cause::Silent), (dark, Cause::Dark), (short, Cause::Rejoins)];
     match waits.into_iter().filter_map(|(wait, cause)| Some((wait?, cause))).min_by_key(|(wait, _)| *wait) {
@@ -150,6 +157,7 @@ mod tests {
         is_dark_and_awaited: false,
         lags: false,
         is_stranded: false,
+        word: Word::Nothing,
         stretch: 1.0,
     };
 

@@ -148,6 +148,11 @@ impl OwnTerms {
         self.time_to_state() <= from_ms(self.stated_drop_ms.get())
     }
 
+    /// How long they would wait at least, for as long as the drop time stays as it is.
+    pub fn drop_time_granted(&self) -> Duration {
+        self.time_to_state().min(from_ms(self.stated_drop_ms.get()))
+    }
+
     fn time_to_state(&self) -> Duration {
         match self.drop_time.get() {
             time if time <= Timing::DROP_TIME_FREE => Duration::ZERO,

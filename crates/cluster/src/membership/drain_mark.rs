@@ -43,6 +43,7 @@ impl Registrant {
             offset,
             rewrite: Box::new(rewrite),
             is_clear: present.is_draining() == Some(false),
+            drainers: Default::default(),
         });
         self.disk.keep_mark(&mark);
         self.drain_mark.replace(Some(mark));

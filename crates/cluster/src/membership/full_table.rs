@@ -33,7 +33,12 @@ pub(crate) async fn register_among_the_dead(
         }
         if !make_room(disk, superblock, timing).await? && !thin_out_sentinel(disk, superblock).await? {
             // Somebody else may have fenced the dead meanwhile.
-            return register_key(disk, timing).await;
+            let outcome = register_key(disk, timing).await;
+            if outcome.is_err() {
+                // Some of several LUNs may have taken it.
+                _ = disk.unregister().await;
+            }
+            return outcome;
         }
     }
 }

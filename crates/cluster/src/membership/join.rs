@@ -97,7 +97,7 @@ pub(crate) async fn enter_view(me: &Registrant, node: NodeId, traits: Traits) ->
     failpoint("cluster.join.before_view").await;
     while me.views.roster().state(node) == Some(State::Absent) {
         clear_if_abandoned(me).await?;
-        me.record_without_haste(|roster| roster.admit(node, traits)).await?;
+        me.record_without_haste(|roster| me.admit_self(roster, node, traits)).await?;
     }
     me.forget_bypasses(node).await?;
     me.renew_lease();

@@ -5,4 +5,5 @@ mod drain_mark;
 pub(crate) mod full_table;
 pub(crate) mod join;
 pub(crate) mod register;
+mod succession;
 pub(crate) mod view_batch;

@@ -11,9 +11,9 @@
 use std::time::Duration;
 
 use allmend_env::{random, reached, timeout};
-use allmend_format::Slot;
 use allmend_format::slot::Control;
-use allmend_format::view::{Entry, Roster, State};
+use allmend_format::view::{Roster, State};
+use allmend_format::{Slot, Traits};
 
 use crate::Result;
 use crate::detection::clerk::RACERS_MAX;
@@ -85,7 +85,7 @@ fn follow(roster: &mut Roster, slot: Slot, control: &Control, may_admit: bool) {
     let node = control.node_in(slot);
     let entry = &mut roster.entries[usize::from(slot.0)];
     if entry.generation < node.generation && entry.state != State::Absent {
-        *entry = Entry::absent(node.generation);
+        entry.pass_on(node.generation, State::Absent, Traits::default());
     }
     match &control.tenant {
         Some(tenant) if tenant.fenced => roster.distrust(node),

@@ -16,8 +16,6 @@ use serde::{Deserialize, Serialize};
 use super::visitor::{self, VISITOR};
 use super::{Channel, Peers, Visit, handshake};
 
-const CALL_BACK: Channel = Channel(4);
-
 /// The version of the protocol that has brought this.
 const SINCE: u16 = 12;
 
@@ -54,7 +52,7 @@ pub(crate) async fn call_successor(
 ) -> Option<Bytes> {
     let stream = net::connect(address, Some(source).filter(|ip| ip.is_ipv4() == address.is_ipv4())).await;
     let mut visit = Visit::begin(stream.ok()?, volume, VISITOR).await.ok()?;
-    visit.ask(CALL_BACK, &encode(&(key, caller))).await.ok()
+    visit.ask(Channel::CallBack, &encode(&(key, caller))).await.ok()
 }
 
 /// The other end of [`call_successor`].
@@ -87,7 +85,7 @@ impl Peers {
                 pause_for(CALL_TIME, call).await;
             });
         };
-        self.router.on_message(CALL_BACK, Rc::new(call));
+        self.router.on_message(Channel::CallBack, Rc::new(call));
     }
 
     /// Passes on the card that the owner of `key` has left in the lobby, if it has.
@@ -99,7 +97,7 @@ impl Peers {
         for (member, _) in self.me.views.roster().members().filter(|(it, _)| card.missed.contains(&it.slot)) {
             if self.protocol_with(member).is_none_or(|version| version >= SINCE) {
                 reached("a member was asked to call a successor");
-                self.send(member, CALL_BACK, encode(&(key, card.address)).into());
+                self.send(member, Channel::CallBack, encode(&(key, card.address)).into());
             }
         }
     }

@@ -5,8 +5,6 @@
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 
-use super::Channel;
-
 /// The most that one message can carry.
 pub(super) const PAYLOAD_BYTES_MAX: usize = 256 << 20;
 const FRAME_BYTES_MAX: usize = PAYLOAD_BYTES_MAX + 16;
@@ -20,7 +18,7 @@ const MESSAGE: u8 = 2;
 const CALL: u8 = 3;
 const REPLY: u8 = 4;
 
-/// What may follow the kind of a probe. A release that knows nothing of these takes each for a plain probe.
+/// What may follow the kind of a probe.
 const CHALLENGE: u8 = 1;
 const ECHO: u8 = 2;
 
@@ -54,11 +52,11 @@ pub(super) enum Item {
     Challenge,
     Echo,
     Message {
-        channel: Channel,
+        channel: u8,
         payload: Bytes,
     },
     Call {
-        channel: Channel,
+        channel: u8,
         id: u64,
         payload: Bytes,
     },
@@ -102,11 +100,11 @@ impl Item {
                 out.put_bytes(0, PADDING_BYTES);
             }),
             Self::Message { channel, payload } => framed(out, MESSAGE, |out| {
-                out.put_u8(channel.0);
+                out.put_u8(*channel);
                 out.put_slice(payload);
             }),
             Self::Call { channel, id, payload } => framed(out, CALL, |out| {
-                out.put_u8(channel.0);
+                out.put_u8(*channel);
                 out.put_u64_le(*id);
                 out.put_slice(payload);
             }),
@@ -163,9 +161,9 @@ impl Frame {
                 Some(&ECHO) => Item::Echo,
                 _ => Item::Probe,
             }),
-            MESSAGE => Self::Item(Item::Message { channel: Channel(body.try_get_u8()?), payload: body }),
+            MESSAGE => Self::Item(Item::Message { channel: body.try_get_u8()?, payload: body }),
             CALL => Self::Item(Item::Call {
-                channel: Channel(body.try_get_u8()?),
+                channel: body.try_get_u8()?,
                 id: body.try_get_u64_le()?,
                 payload: body,
             }),

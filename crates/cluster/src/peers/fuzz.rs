@@ -37,7 +37,6 @@ fn converse(mut input: BytesMut) -> Result<(), Malformed> {
 mod tests {
     use proptest::prelude::*;
 
-    use super::super::Channel;
     use super::super::frame::Progress;
     use super::*;
 
@@ -49,9 +48,9 @@ mod tests {
                 Frame::Progress(Progress { view, received, next, is_beating, heartbeats: view })
             }),
             prop::sample::select(vec![Item::Probe, Item::Challenge, Item::Echo]).prop_map(Frame::Item),
-            payload().prop_map(|payload| Frame::Item(Item::Message { channel: Channel(9), payload })),
+            payload().prop_map(|payload| Frame::Item(Item::Message { channel: 9, payload })),
             (number(), payload()).prop_map(|(id, payload)| Frame::Item(Item::Call {
-                channel: Channel(9),
+                channel: 9,
                 id,
                 payload
             })),

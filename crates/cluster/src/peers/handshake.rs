@@ -52,7 +52,7 @@ pub(super) struct Keys {
 /// Who has called, and the version agreed on.
 pub(super) struct Answered {
     pub peer: NodeId,
-    /// `None` for a visitor, and for a release that sends none.
+    /// `None` for a visitor.
     pub key: Option<ReservationKey>,
     pub protocol: u16,
 }

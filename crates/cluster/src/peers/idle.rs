@@ -8,7 +8,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{reached, sleep};
-use allmend_format::Protocols;
 
 use super::link::Link;
 use super::{EVERYONE_MAX, Peers};
@@ -28,8 +27,7 @@ impl Peers {
             for (peer, link) in self.links.borrow().iter() {
                 let link = &mut *link.borrow_mut();
                 let is_needed = ring.watchers.contains(peer) || ring.watched.contains(peer);
-                // An earlier release would only call again.
-                let may_close = is_large && !is_needed && link.protocol >= Some(Protocols::IDLE_LINKS);
+                let may_close = is_large && !is_needed;
                 link.idle_sweeps =
                     if may_close && link.is_at_rest() { link.idle_sweeps.saturating_add(1) } else { 0 };
                 if link.idle_sweeps >= SWEEPS_TO_CLOSE && link.is_connected() {

@@ -5,6 +5,7 @@
 //! traffic that goes the other way. Only calls and probes get one of their own: see `liveness`.
 
 pub(crate) mod call_back;
+mod channels;
 mod connection;
 mod frame;
 mod fuzz;
@@ -31,9 +32,11 @@ use futures::FutureExt;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Mutex, Notify, oneshot};
 
+pub use self::channels::{Channel, Class};
 use self::frame::{Item, PAYLOAD_BYTES_MAX};
 pub use self::fuzz::fuzz_peer_bytes;
 use self::link::Link;
+pub use self::router::UNSERVED;
 use self::router::{Arrival, Routed, Router};
 pub use self::visitor::Visit;
 use crate::Gone;
@@ -46,14 +49,6 @@ const READ_BYTES: usize = 64 << 10;
 /// In a cluster of up to this many nodes, the writer of a view spreads it. In a larger one that would keep it from writing
 /// the next. There a node hears of a view with the first message that needs it, or else at its next heartbeat.
 const EVERYONE_MAX: usize = 128;
-
-/// Tells apart the conversations of different layers: 0 to 7 are kept for this crate, 8 to 15 are the lock
-/// manager's, 16 to 63 the file system's, and the rest are for monitoring.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Channel(pub u8);
-
-/// While critical paths are counted, each item is preceded by its own on this channel.
-const PATHS: Channel = Channel(7);
 
 /// This node's links to the other members.
 pub(crate) struct Peers {
@@ -138,8 +133,12 @@ impl Peers {
         peer == self.id || self.links.borrow().get(&peer).is_some_and(|link| link.borrow().is_connected())
     }
 
+    pub fn unanswered_calls(&self) -> usize {
+        self.links.borrow().values().map(|link| link.borrow().calls.len()).sum()
+    }
+
     pub fn send(self: &Rc<Self>, to: NodeId, channel: Channel, payload: Bytes) {
-        self.push(to, Item::Message { channel, payload }, |_| {});
+        self.push(to, Item::Message { channel: channel as u8, payload }, |_| {});
     }
 
     pub fn call(
@@ -154,7 +153,9 @@ impl Peers {
         if self.me.views.roster().is_over(to) {
             let _ = caller.send(Err(Gone));
         } else {
-            self.push(to, Item::Call { channel, id, payload }, |link| drop(link.calls.insert(id, caller)));
+            self.push(to, Item::Call { channel: channel as u8, id, payload }, |link| {
+                drop(link.calls.insert(id, caller))
+            });
         }
         async {
             match answer.await {
@@ -185,15 +186,16 @@ impl Peers {
         self.me.count(|stats| {
             stats.messages_sent += u64::from(!matches!(item, Item::Probe | Item::Challenge));
             if let Item::Message { channel, .. } | Item::Call { channel, .. } = item {
-                *stats.channels.entry(channel.0).or_default() += 1;
+                *stats.channels.entry(channel).or_default() += 1;
             }
         });
         self.reach(to, |link| {
             also(link);
             if let Some(path) = critical_path::current() {
-                link.push(Item::Message { channel: PATHS, payload: path.encode().into() }, || {
-                    self.me.clock.now()
-                });
+                link.push(
+                    Item::Message { channel: Channel::Paths as u8, payload: path.encode().into() },
+                    || self.me.clock.now(),
+                );
             }
             link.push(item, || self.me.clock.now());
         });
@@ -227,7 +229,7 @@ impl Peers {
             let Some((_, item)) = next else { break };
             let (channel, call, payload) = match item {
                 Item::Probe | Item::Challenge | Item::Echo => continue,
-                Item::Message { channel: PATHS, payload } => {
+                Item::Message { channel, payload } if channel == Channel::Paths as u8 => {
                     link.borrow_mut().next_path = Some(payload);
                     continue;
                 }

@@ -1,14 +1,16 @@
 //! Handing messages and calls to those who listen on their channels.
 //!
 //! What arrives on a channel before anyone listens there is kept, and so is all that follows it on
-//! that channel until it has been handed over, so the order holds.
+//! that channel until it has been handed over, so the order holds. That ends once the node has started: from then
+//! on such a call is answered with [`UNSERVED`], and such a message is dropped.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use allmend_format::NodeId;
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use tokio::sync::Notify;
 
@@ -16,6 +18,9 @@ use super::Channel;
 
 pub(crate) type Handler = Rc<dyn Fn(NodeId, Bytes)>;
 pub(crate) type Server = Rc<dyn Fn(NodeId, Bytes) -> LocalBoxFuture<'static, Bytes>>;
+
+/// The answer to a call that nobody serves. It is no boolean, option or number in `postcard`.
+pub const UNSERVED: Bytes = Bytes::from_static(&[0xff; 20]);
 
 /// A message, or a call if it has an id.
 pub(super) struct Arrival {
@@ -38,44 +43,59 @@ struct Route {
 }
 
 impl Route {
-    fn next(&mut self) -> Option<Routed> {
+    fn next(&mut self, refuses: bool) -> Option<Routed> {
+        let ignore = || refuses.then(|| Rc::new(|_, _| {}) as Handler);
+        let refuse = || refuses.then(|| Rc::new(|_, _| async { UNSERVED }.boxed_local()) as Server);
         Some(match self.kept.front()?.call {
-            None => Routed::Message(self.handler.clone()?, self.kept.pop_front()?),
-            Some(id) => Routed::Call(self.server.clone()?, id, self.kept.pop_front()?),
+            None => Routed::Message(self.handler.clone().or_else(ignore)?, self.kept.pop_front()?),
+            Some(id) => Routed::Call(self.server.clone().or_else(refuse)?, id, self.kept.pop_front()?),
         })
     }
 }
 
 #[derive(Default)]
 pub(crate) struct Router {
-    routes: RefCell<BTreeMap<Channel, Route>>,
-    pub for_visitors: RefCell<BTreeMap<Channel, Server>>,
+    routes: RefCell<BTreeMap<u8, Route>>,
+    /// Whether all who will ever listen have begun to.
+    refuses: Cell<bool>,
+    pub for_visitors: RefCell<BTreeMap<u8, Server>>,
     /// Signalled when something that was kept may be ready to hand over.
     pub(super) has_work: Notify,
 }
 
 impl Router {
     pub fn on_message(&self, channel: Channel, handler: Handler) {
-        self.routes.borrow_mut().entry(channel).or_default().handler = Some(handler);
+        let earlier = self.routes.borrow_mut().entry(channel as u8).or_default().handler.replace(handler);
+        assert!(earlier.is_none(), "{channel:?} has a handler already");
         self.has_work.notify_one();
     }
 
     pub fn serve(&self, channel: Channel, server: Server) {
-        self.routes.borrow_mut().entry(channel).or_default().server = Some(server);
+        let earlier = self.routes.borrow_mut().entry(channel as u8).or_default().server.replace(server);
+        assert!(earlier.is_none(), "{channel:?} is served already");
+        self.has_work.notify_one();
+    }
+
+    pub fn stop_serving(&self, channel: Channel) {
+        self.routes.borrow_mut().entry(channel as u8).or_default().server = None;
+    }
+
+    pub fn refuse_unserved(&self) {
+        self.refuses.set(true);
         self.has_work.notify_one();
     }
 
     /// Queues `arrival`, and gives the first of its channel if someone listens for that.
-    pub(super) fn route(&self, channel: Channel, arrival: Arrival) -> Option<Routed> {
+    pub(super) fn route(&self, channel: u8, arrival: Arrival) -> Option<Routed> {
         let mut routes = self.routes.borrow_mut();
         let route = routes.entry(channel).or_default();
         route.kept.push_back(arrival);
-        route.next()
+        route.next(self.refuses.get())
     }
 
     /// Something that was kept, and that someone now listens for.
     pub(super) fn next_kept(&self) -> Option<Routed> {
-        self.routes.borrow_mut().values_mut().find_map(Route::next)
+        self.routes.borrow_mut().values_mut().find_map(|route| route.next(self.refuses.get()))
     }
 
     /// Drops the listeners. They hold the cluster, which would otherwise never be freed.

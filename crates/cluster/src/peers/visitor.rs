@@ -44,7 +44,7 @@ impl Visit {
     /// Asks whoever serves visitors on `channel`. If nobody does, the node hangs up.
     #[allmend_env::boxed]
     pub async fn ask(&mut self, channel: Channel, question: &[u8]) -> io::Result<Bytes> {
-        self.0.write_all(&[&[channel.0], &framed(question)[..]].concat()).await?;
+        self.0.write_all(&[&[channel as u8], &framed(question)[..]].concat()).await?;
         read_payload(&mut self.0).await
     }
 }
@@ -63,10 +63,10 @@ impl Peers {
 /// Answers a visitor's questions, and hangs up at the first that `serve` has no answer to.
 pub(super) async fn receive(
     mut stream: Stream,
-    serve: impl AsyncFn(Channel, Bytes) -> Option<Bytes>,
+    serve: impl AsyncFn(u8, Bytes) -> Option<Bytes>,
 ) -> io::Result<()> {
     loop {
-        let channel = Channel(stream.read_u8().await?);
+        let channel = stream.read_u8().await?;
         let Some(answer) = serve(channel, read_payload(&mut stream).await?).await else { return Ok(()) };
         stream.write_all(&framed(&answer)).await?;
     }

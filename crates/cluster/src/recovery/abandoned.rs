@@ -8,9 +8,13 @@ use crate::liveness::registrant::Registrant;
 use crate::recovery::fence::fence_key;
 use crate::{Error, Result};
 
-/// Fails if someone else has the volume to itself and lives. If it has died, it is fenced.
+/// Fails if someone else has the volume to itself and lives. If it has died, it is fenced. A reload is waited for.
 pub(crate) async fn clear_if_abandoned(me: &Registrant) -> Result<()> {
-    while let Some(key) = me.views.roster().head.exclusive {
+    while let Some(key) = me.views.roster().head.exclusive.filter(|key| !me.is_awaited_by(*key)) {
+        if key.is_for_a_successor() {
+            me.outwait_succession(key).await?;
+            continue;
+        }
         let is_dead = tokio::select! {
             biased;
             () = me.views.wait_for(|roster| roster.head.exclusive != Some(key)) => continue,

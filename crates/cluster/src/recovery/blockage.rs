@@ -20,8 +20,6 @@ use crate::{Channel, Cluster};
 /// For how long something must have failed to count as blocked. A recovery is promised within this time.
 pub const BLOCKED_AFTER: Duration = Duration::from_secs(30);
 
-const BLOCKED: Channel = Channel(6);
-
 /// A takeover that is not reported again within this time has succeeded.
 const PARTITION_NOTICE: Duration = Duration::from_secs(3);
 
@@ -47,14 +45,14 @@ pub(crate) fn listen_for_blockages(node: &Rc<Node>) {
             node.blockages.send_modify(|all| _ = all.insert(blockage, now()));
         }
     };
-    node.peers.router.on_message(BLOCKED, Rc::new(note));
+    node.peers.router.on_message(Channel::Blocked, Rc::new(note));
 }
 
 pub(crate) fn report(node: &Node, blockage: Blockage) {
     let notice = Bytes::from(postcard::to_stdvec(&blockage).expect("it is plain data"));
     for (member, state) in node.me.views.roster().members() {
         if state.is_trusted() {
-            node.peers.send(member, BLOCKED, notice.clone());
+            node.peers.send(member, Channel::Blocked, notice.clone());
         }
     }
 }

@@ -18,6 +18,7 @@ use allmend_device::{Disk, Preempt};
 use allmend_env::{Bug, failpoint, planted, random, reached, sleep};
 use allmend_format::slot::{Control, Fencers, ReservationKey, Tenant};
 use allmend_format::{NodeId, Slot};
+use allmend_luns::Luns;
 use futures::future::{join_all, try_join_all};
 
 use crate::Result;
@@ -84,6 +85,11 @@ pub(crate) async fn fence(me: &Registrant, node: NodeId) -> Result<Option<Fenced
     // A victim that finds the note changes its mark no more, and begins no drain.
     let is_draining = noted.drains.is_draining();
     let key = tenant.key;
+    // A fencer of an earlier release knows only the first LUN.
+    if tenant.fenced && Luns::several(&me.disk).is_some() && is_listed(&me.disk, key).await? {
+        reached("a fenced key was found on another LUN");
+        fence_key(&me.disk, key).await?;
+    }
     if !tenant.fenced && tenant.fencers != sole {
         reached("another fencer was first");
         let is_recorded = await_fencer(me, node, tenant.fencers).await?;

@@ -9,8 +9,6 @@
 //! | 52 to 62 | its slot, or its sector of the lobby                                |
 //! | 32 to 51 | the low bits of its key                                             |
 //! | 0 to 31  | a count of its attempts, from a random start                        |
-//!
-//! An older release draws the whole number at random, and so seems to be no longer there.
 
 use allmend_format::slot::{ReservationKey, Writer};
 use allmend_format::view::lobby_sector;

@@ -33,10 +33,8 @@ pub(crate) async fn wait_out(me: &Registrant, fenced: &Fenced, mut silence: Sile
         _ => Terms::default(),
     };
     let lease_out = silence.first_seen() + with_margin(lease_of(terms));
-    let rejoins = terms.patience_ms != 0
-        || me.views.roster().entries[usize::from(fenced.node().slot.0)].traits.rejoins();
     let count_out = async {
-        if let Some(watchdog) = terms.watchdog.filter(|_| rejoins) {
+        if let Some(watchdog) = terms.watchdog {
             super::notice::tell(me, watchdog, lease_out).await;
         }
         sleep_until(lease_out).await;

@@ -11,6 +11,7 @@ mod fencer;
 pub(crate) mod free_slots;
 pub(crate) mod lease;
 pub(crate) mod notice;
+pub(crate) mod retention;
 pub(crate) mod slot_lock;
 pub(crate) mod strays;
 pub(crate) mod task;
@@ -28,6 +29,7 @@ use futures::future::LocalBoxFuture;
 use crate::liveness::registrant::Registrant;
 use crate::liveness::silence::Silence;
 use crate::recovery::fence::fence;
+use crate::recovery::retention::Retention;
 use crate::recovery::slot_lock::Taking;
 use crate::view::petition::Petition;
 use crate::{Error, Fenced, Result, Timing};
@@ -53,6 +55,7 @@ pub(crate) async fn recover(
     replay: &Replay,
 ) -> Result<Recovered> {
     let mut stopwatch = Stopwatch::begin(me, dead, &silence);
+    let retention = Retention::of(dead, &silence);
 
     // 1. Fence it, so that its journal and all that it wrote stand still.
     failpoint("cluster.recover.before_fence").await;
@@ -81,8 +84,10 @@ pub(crate) async fn recover(
     let (replayed, expired) = tokio::join!(biased; replaying, expire(me, &fenced, silence, &is_replayed));
     replayed.and(expired)?;
 
-    // 4. Raise the generation and free the slot, in one write. Then its locks go to others.
+    // 4. Raise the generation and free the slot, in one write. Then its locks go to others, but for those
+    //    that are retained for its successor.
     failpoint("cluster.recover.before_free").await;
+    retention.count_down(me, lock.address);
     lock.free_slot(Some(stopwatch.end())).await?;
     stopwatch.log(me);
     failpoint("cluster.recover.before_dismiss").await;

@@ -1,7 +1,7 @@
-//! Telling a fenced node's watchdog of the fence, if that node's mount waits for a successor.
+//! Telling a fenced node's watchdog of the fence.
 //!
-//! The node may be paused or hung, and so not learn of it. Its watchdog then hides the ends of its open files, which others are
-//! about to extend without telling it. A watchdog that cannot be heard is not waited for.
+//! The node may be paused or hung, and so not learn of it. Its watchdog then sees that its requests keep no pages in
+//! the kernel. A watchdog that cannot be heard is not waited for.
 
 use std::time::Duration;
 
@@ -16,26 +16,52 @@ use crate::liveness::registrant::Registrant;
 const ANSWER_MAX: Duration = Duration::from_millis(100);
 const WORK_MAX: Duration = Duration::from_secs(1);
 
+/// The same while it is [`Readiness::HeldUp`], for which a successor may have to start.
+const HELD_UP_MAX: Duration = Duration::from_secs(10);
+
 const PAUSE: Duration = Duration::from_millis(5);
 
-/// What is sent to the watchdog that has this `token`. It answers with one byte, which is zero while it is at work.
+/// A watchdog's answer to the notice, which is one byte.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Readiness {
+    /// It has not done all that it can.
+    AtWork = 0,
+    /// It has.
+    Ready = 1,
+    /// Pages lie behind busy ones, and will go once somebody reads the node's requests.
+    HeldUp = 2,
+}
+
+/// What is sent to the watchdog that has this `token`.
 pub fn notice_of_fence(token: [u8; 16]) -> [u8; 16] {
     token.map(|byte| !byte)
 }
 
-/// Returns once `watchdog` has acted on the fence. The node's lease is waited for until `lease_out` in any case.
-pub(crate) async fn tell(me: &Registrant, watchdog: WatchdogContact, lease_out: Instant) {
-    let ask = async || {
+/// Tells `watchdog` once. If it answers, this says how long it has for what is left to do.
+pub(crate) async fn ask(me: &Registrant, watchdog: WatchdogContact) -> Option<Duration> {
+    let ask = async {
         let mut stream = call_watchdog(me, watchdog.address).await?;
         stream.write_all(&notice_of_fence(watchdog.token)).await.ok()?;
         let mut answer = Vec::new();
         _ = stream.take(2).read_to_end(&mut answer).await;
-        Some(answer == [1])
+        Some(match answer[..] {
+            // An earlier release's watchdog without a successor answers only that the pages are gone.
+            [_, _] => Duration::ZERO,
+            [byte] if byte == Readiness::Ready as u8 => Duration::ZERO,
+            [byte] if byte == Readiness::HeldUp as u8 => HELD_UP_MAX,
+            _ => WORK_MAX,
+        })
     };
-    let give_up = lease_out.max(now()) + WORK_MAX;
+    timeout(ANSWER_MAX, ask).await.ok()?
+}
+
+/// Returns once `watchdog` has acted on the fence. The node's lease is waited for until `lease_out` in any case.
+pub(crate) async fn tell(me: &Registrant, watchdog: WatchdogContact, lease_out: Instant) {
+    let began = lease_out.max(now());
     loop {
-        match timeout(ANSWER_MAX, ask()).await.ok().flatten() {
-            Some(false) if now() < give_up => {}
+        match ask(me, watchdog).await {
+            Some(Duration::ZERO) => return,
+            Some(patience) if now() < began + patience => {}
             None if now() + ANSWER_MAX + PAUSE < lease_out => {}
             _ => return,
         }

@@ -4,6 +4,8 @@
 //! for, once the recovery is over: a node that lives in the slot holds no lock on it. It passes
 //! from one recoverer to the next only after the first has been fenced, so two never write at once.
 
+use std::net::SocketAddr;
+
 use allmend_env::{failpoint, reached};
 use allmend_format::slot::{Control, Recovery, Tenant, Writer};
 use allmend_format::{NodeId, Slot};
@@ -21,6 +23,8 @@ pub(crate) struct SlotLock<'a> {
     dead: NodeId,
     /// What the dead node was called.
     pub name: String,
+    /// Where it listened.
+    pub address: Option<SocketAddr>,
     /// Needed only by a recoverer that has no slot of its own.
     witness: Option<Witnesses>,
 }
@@ -57,7 +61,7 @@ pub(crate) async fn take<'a>(me: &'a Registrant, fenced: &Fenced) -> Result<Taki
             return Ok(Taking::Busy);
         }
         if holder.key == me.key {
-            return Ok(Taking::Taken(SlotLock::new(me, dead, control.name)));
+            return Ok(Taking::Taken(SlotLock::new(me, dead, control)));
         }
         reached("a recovery was left to a live recoverer");
         let has_died = tokio::select! {
@@ -86,7 +90,7 @@ pub(super) async fn take_free(me: &Registrant, slot: Slot) -> Result<Option<Slot
     let nobody = Tenant { recoverer: Some(me.as_writer()), ..Tenant::FENCED };
     let control =
         me.edit_control(slot, |control| _ = control.tenant.get_or_insert_with(|| nobody.clone())).await?;
-    Ok((control.tenant == Some(nobody)).then(|| SlotLock::new(me, control.node_in(slot), control.name)))
+    Ok((control.tenant == Some(nobody)).then(|| SlotLock::new(me, control.node_in(slot), control)))
 }
 
 /// Whether `holder` still has the slot lock of `dead`.
@@ -104,8 +108,15 @@ async fn moves_on(me: &Registrant, dead: NodeId, holder: Writer) -> Result<()> {
 }
 
 impl<'a> SlotLock<'a> {
-    fn new(me: &'a Registrant, dead: NodeId, name: String) -> Self {
-        Self { me, dead, name, witness: me.node.get().is_none().then(|| witness::of_slot_lock(me, dead)) }
+    fn new(me: &'a Registrant, dead: NodeId, control: Control) -> Self {
+        let address = control.tenant.map(|tenant| tenant.address);
+        Self {
+            me,
+            dead,
+            name: control.name,
+            address,
+            witness: me.node.get().is_none().then(|| witness::of_slot_lock(me, dead)),
+        }
     }
 
     /// Raises the generation, frees the slot and lets go of the lock, all in one write. With a `record`, it counts as a

@@ -19,8 +19,8 @@ use std::time::Duration;
 
 use allmend_device::{Disk, Error, Result, Swap};
 use allmend_env::{failpoint, reached};
-use allmend_format::remap::{Remap, RemapTable};
-use allmend_format::{Feature, InSector, SECTOR_BYTES, Sector, Superblock, VolumeId};
+use allmend_format::remap::{Remap, RemapTable, SPARES_BESIDE_COPIES};
+use allmend_format::{Feature, Features, InSector, SECTOR_BYTES, Sector, Superblock, VolumeId};
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use tokio::sync::Mutex;
@@ -50,9 +50,8 @@ pub struct RemappedDisk {
 struct Shared {
     volume: VolumeId,
     table_offset: u64,
-    copy: TableCopy,
-    /// Whether the copy counted from the start. A member may also learn so later.
-    had_copy: bool,
+    /// As it was at the start. A member may learn of further features.
+    superblock: Superblock,
     spares_offset: u64,
     /// `None` for a replay or `fsck`, whose sectors nobody else is using.
     cluster: Option<Cluster>,
@@ -80,8 +79,7 @@ impl RemappedDisk {
         let shared = Shared {
             volume: superblock.volume,
             table_offset: superblock.remap_table_offset(),
-            copy: TableCopy::of(superblock),
-            had_copy: superblock.features.is_active(Feature::TableCopy),
+            superblock: superblock.clone(),
             spares_offset: superblock.spare_area().start,
             cluster,
             table: RefCell::default(),
@@ -163,7 +161,9 @@ impl RemappedDisk {
     #[allmend_env::boxed]
     pub async fn write_and_verify(&self, offset: u64, data: Bytes) -> Result<()> {
         for attempt in 1..=WRITE_ATTEMPTS + SPARE_ATTEMPTS {
-            self.write(offset, data.clone()).await?;
+            if self.write_and_look(offset, data.clone()).await? {
+                return Ok(());
+            }
             let lost = Box::pin(self.differing_sectors(offset, &data)).await?;
             let Some(first) = lost.first() else { return Ok(()) };
             tracing::error!(
@@ -180,6 +180,20 @@ impl RemappedDisk {
             }
         }
         Err(Error::Medium(format!("it does not keep what is written from sector {} on", offset / SECTOR)))
+    }
+
+    /// See [`Disk::write_and_look`]. Nothing is seen of a write that involves spares.
+    async fn write_and_look(&self, offset: u64, data: Bytes) -> Result<bool> {
+        let _unanswered = self.shared.unanswered.clone();
+        if self.locate(offset, data.len()).await?.is_some() {
+            return self.write(offset, data).await.map(|()| false);
+        }
+        match self.disk.write_and_look(offset, data.clone()).await {
+            Err(refusal @ Error::Medium(_)) => {
+                Box::pin(self.write_around(offset, data, refusal)).await.map(|()| false)
+            }
+            written => written,
+        }
     }
 
     /// Which sectors of `data` the disk steadily gives otherwise. One that it cannot read misleads nobody.
@@ -254,9 +268,27 @@ impl RemappedDisk {
         Ok(())
     }
 
+    fn features(&self) -> Features {
+        self.shared.cluster.as_ref().map_or(self.shared.superblock.features, Cluster::features)
+    }
+
     fn has_copy(&self) -> bool {
-        self.shared.had_copy
-            || self.shared.cluster.as_ref().is_some_and(|it| it.has_feature(Feature::TableCopy))
+        self.features().is_active(Feature::TableCopy)
+    }
+
+    fn copy(&self) -> TableCopy {
+        TableCopy::of(&self.shared.superblock, self.features())
+    }
+
+    /// Fails if the spares are in use that [`Feature::SeparateCopies`] needs.
+    pub async fn check_room_for_copies(&self) -> Result<()> {
+        match self.read_table().await?.0.spares_taken {
+            ..=SPARES_BESIDE_COPIES => Ok(()),
+            _ => Err(Error::Invalid(
+                "too few spare sectors are left for separate-copies; leave it out, and replace the disk"
+                    .into(),
+            )),
+        }
     }
 
     async fn read_table_or_copy(&self) -> Result<RemapTable> {
@@ -265,7 +297,7 @@ impl RemappedDisk {
                 Err(Error::Invalid(problem)) => problem,
                 read => return read.map(|(table, _)| table),
             };
-            if let Some(table) = self.shared.copy.read(&self.disk.urgent()).await? {
+            if let Some(table) = self.copy().read(&self.disk.urgent()).await? {
                 reached("the copy of the table of bad sectors was used");
                 tracing::error!("going by its copy, since {problem}");
                 return Ok(table);
@@ -278,7 +310,7 @@ impl RemappedDisk {
     #[allmend_env::boxed]
     pub async fn write_both_tables(&self) -> Result<()> {
         self.edit(|_| ()).await?;
-        self.shared.copy.renew(&self.disk, async || Ok(self.read_table().await?.0)).await
+        self.copy().renew(&self.disk, async || Ok(self.read_table().await?.0)).await
     }
 
     /// Gives the copy the entries that a dead node has made and not copied. It comes before that node's locks are let go.
@@ -287,9 +319,7 @@ impl RemappedDisk {
         self.locate(0, SECTOR_BYTES).await?;
         let entries = self.shared.table.borrow().entries.clone();
         // A copy that cannot be read misleads nobody, and must not stop a recovery.
-        if entries.is_empty()
-            || self.shared.copy.read(&self.disk).await?.is_none_or(|it| it.entries == entries)
-        {
+        if entries.is_empty() || self.copy().read(&self.disk).await?.is_none_or(|it| it.entries == entries) {
             return Ok(());
         }
         self.edit(|_| ()).await?;
@@ -298,7 +328,7 @@ impl RemappedDisk {
 
     /// It tries in any case, since the feature may be about to become active.
     async fn update_copy_if_it_counts(&self) -> Result<()> {
-        match self.shared.copy.update(&self.disk, async || Ok(self.read_table().await?.0)).await {
+        match self.copy().update(&self.disk, async || Ok(self.read_table().await?.0)).await {
             Err(Error::Medium(_)) if !self.has_copy() => Ok(()),
             updated => updated,
         }
@@ -369,6 +399,11 @@ impl RemappedDisk {
         for _ in 0..SPARE_ATTEMPTS {
             // A change that only seemed to miscompare is made twice, which wastes spares and does no harm.
             let Some(taken) = self.edit(|table| table.spares_taken += sectors).await? else { break };
+            if taken.spares_taken > SPARES_BESIDE_COPIES
+                && self.features().is_announced(Feature::SeparateCopies)
+            {
+                break;
+            }
             // No entry is made that the copy could not take.
             self.update_copy_if_it_counts().await?;
             let remap = Remap { bad, sectors, spare: taken.spares_taken - sectors };

@@ -4,9 +4,11 @@
 //! skip some. A node is in the view before it does anything, and stays until its journal is
 //! replayed and its lease is out, or until it has left.
 
+pub(crate) mod history;
 pub(crate) mod petition;
 pub(crate) mod store;
 
+use allmend_format::snapshot::Epoch;
 use allmend_format::view::{Roster, State};
 use allmend_format::{NodeId, Traits};
 use serde::Serialize;
@@ -21,6 +23,14 @@ pub struct View {
     /// The fenced nodes whose kernels may still show pages. Each is listed before it expires, and may stay so when
     /// it has gone.
     pub lingering: Vec<NodeId>,
+    /// The dead nodes whose advisory locks are kept for their successors (see [`Roster::retained`]).
+    pub retained: Vec<NodeId>,
+    /// The sum of all slots' generations. Each node that goes raises it, even one that was only in views which were skipped.
+    #[serde(skip)]
+    pub generations: u64,
+    /// The current epoch of snapshots. No message overtakes a view, so no change has an earlier epoch than one that it follows from.
+    #[serde(skip)]
+    pub epoch: Epoch,
 }
 
 /// One node of a view.
@@ -101,6 +111,13 @@ impl From<&Roster> for View {
             Some(Member { node, standing, traits: roster.entries[usize::from(node.slot.0)].traits })
         };
         let members = roster.members().filter_map(member).collect();
-        Self { number: roster.head.number, members, lingering: roster.head.lingering.clone() }
+        Self {
+            number: roster.head.number,
+            members,
+            lingering: roster.head.lingering.clone(),
+            retained: roster.retained().collect(),
+            generations: roster.entries.iter().map(|entry| u64::from(entry.generation)).sum(),
+            epoch: roster.head.epoch,
+        }
     }
 }

@@ -13,8 +13,10 @@ pub(crate) enum Petition {
     Expire(NodeId),
     /// Its slot has been freed.
     Remove(NodeId),
-    /// It has begun to leave. A clerk before protocol 11 ignores this.
+    /// It has begun to leave.
     Relieve(NodeId),
+    /// It is gone, and need be retained no longer.
+    Release(NodeId),
 }
 
 impl Petition {
@@ -26,6 +28,7 @@ impl Petition {
             }
             Self::Remove(node) => roster.remove(node),
             Self::Relieve(node) => roster.shift(node, &[State::Active], State::Leaving),
+            Self::Release(node) => roster.release(node),
         }
     }
 
@@ -35,6 +38,7 @@ impl Petition {
             Self::Expire(node) => roster.is_over(node) || roster.state(node) == Some(State::Absent),
             Self::Remove(node) => roster.state(node).is_none(),
             Self::Relieve(node) => roster.state(node) != Some(State::Active),
+            Self::Release(node) => !roster.retained().any(|it| it == node),
         }
     }
 
@@ -46,6 +50,7 @@ impl Petition {
                 Self::Expire(node) => (1, node),
                 Self::Remove(node) => (2, node),
                 Self::Relieve(node) => (3, node),
+                Self::Release(node) => (4, node),
             };
             bytes.put_u8(kind);
             bytes.put_u16_le(node.slot.0);
@@ -56,7 +61,7 @@ impl Petition {
 
     /// Takes the next one off `bytes`.
     pub fn decode(bytes: &mut Bytes) -> Option<Self> {
-        let kind = [Self::Distrust, Self::Expire, Self::Remove, Self::Relieve]
+        let kind = [Self::Distrust, Self::Expire, Self::Remove, Self::Relieve, Self::Release]
             .get(usize::from(bytes.try_get_u8().ok()?))?;
         Some(kind(NodeId {
             slot: Slot(bytes.try_get_u16_le().ok()?),

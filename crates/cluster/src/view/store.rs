@@ -18,7 +18,7 @@ use tokio::sync::{Mutex, Notify};
 use crate::latest::{Follower, Latest};
 use crate::sectors::read_errors::{MEMBER_PATIENCE, Patience};
 use crate::sectors::slots::{Reading, read_decoded};
-use crate::{Error, READ_PATIENCE, Result, Stretch, View, read_sectors};
+use crate::{Error, History, READ_PATIENCE, Result, Stretch, View, read_sectors};
 
 const BACKOFF_MAX: Duration = Duration::from_millis(200);
 /// An edit that is still wanted is tried again far sooner. So a failure after this long belongs to another fault.
@@ -51,6 +51,8 @@ pub(crate) struct ViewStore {
     installed_at: Cell<Instant>,
     /// Since when each member that is not trusted is known to have been so without a break.
     distrusted: RefCell<BTreeMap<NodeId, Instant>>,
+    /// The views before it.
+    pub history: RefCell<History>,
     /// Held through an edit, so that this node does not race itself.
     editing: Mutex<()>,
     /// The highest view number that has been heard of and not yet fetched.
@@ -84,6 +86,7 @@ impl ViewStore {
             current_at: Cell::default(),
             installed_at: Cell::new(now()),
             distrusted: RefCell::default(),
+            history: RefCell::default(),
             editing: Mutex::default(),
             rumoured: Cell::default(),
             rumour: Notify::new(),
@@ -334,6 +337,7 @@ impl ViewStore {
                 distrusted.map(|(node, _)| (node, known.get(&node).copied().unwrap_or_else(now))).collect(),
             );
             let view = Rc::new(View::from(&roster));
+            self.history.borrow_mut().note(&self.view(), &view);
             self.roster.replace(Rc::new(roster));
             self.installed_at.set(now());
             self.failed_writes.take();

@@ -3,12 +3,14 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_cluster::{Config, wait_for_peers};
+use allmend_cluster::{Config, question_of_life, wait_for_peers};
 use allmend_disk::{ControllerState, Faults};
+use allmend_env::net::Listener;
 use allmend_env::sim::{self, Host};
 use allmend_env::{random, sleep};
-use allmend_format::slot::Heartbeat;
+use allmend_format::slot::{Heartbeat, WatchdogContact};
 use allmend_format::{InSector, SECTOR_BYTES};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::farm::{Farm, ms, pick, simulate, until};
 
@@ -137,6 +139,37 @@ fn a_node_that_is_starved_more_and_more_asks_for_more_time() {
             sleep(ms(300)).await;
         }
         assert_eq!(farm.members().len(), 4);
+    });
+}
+
+/// Gives a node a watchdog that says this of it after 60 ms, or says nothing.
+fn start_watchdog(farm: &Farm, index: usize, says_it_lives: Option<bool>) {
+    let host = Host::new("watchdog", [10, 9, 9, 9].into());
+    let contact = WatchdogContact { address: (host.ip(), 99).into(), token: [7; _] };
+    farm.node(index).set_watchdog(contact);
+    host.spawn(async move {
+        let listener = Listener::bind(contact.address).await.unwrap();
+        while let Some(lives) = says_it_lives {
+            let ((mut asker, _), mut words) = (listener.accept().await, [0; _]);
+            let is_of_life =
+                asker.read_exact(&mut words).await.is_ok() && words == question_of_life(contact.token);
+            sleep(ms(60 * u64::from(is_of_life))).await;
+            _ = asker.write_all(&[u8::from(lives || !is_of_life)]).await;
+        }
+        std::future::pending::<()>().await;
+    });
+}
+
+#[test]
+fn one_that_is_starved_without_warning_has_the_usual_patience_if_its_watchdog_vouches_for_it() {
+    simulate(24, async || {
+        let (farm, says_it_lives) = (start(4, 1).await, pick(&[Some(true), Some(false), None]));
+        start_watchdog(&farm, 2, says_it_lives);
+        sleep(ms(200)).await;
+        farm.host(2).pause();
+        let took = time_until_gone(&farm, &[2]).await;
+        let bounds = if says_it_lives == Some(true) { ms(2900)..ms(3400) } else { ms(0)..ms(500) };
+        assert!(bounds.contains(&took), "it took {took:?} after {says_it_lives:?}");
     });
 }
 

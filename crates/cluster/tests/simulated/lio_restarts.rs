@@ -4,10 +4,11 @@ use std::rc::Rc;
 
 use allmend_cluster::{Error, Exclusive, Stopped};
 use allmend_disk::Faults;
+use allmend_env::sim::Fault;
 use allmend_env::{random, sleep};
 use allmend_iscsi::wire::scsi::action;
 
-use crate::farm::{Farm, ms, pick, simulate, until};
+use crate::farm::{Farm, ms, pick, simulate, trap, until};
 
 /// The volume is made as by an earlier release, whose sentinel has a random name.
 async fn on_lio(nodes: usize) -> Rc<Farm> {
@@ -53,6 +54,22 @@ fn nor_does_one_that_loses_the_key_of_a_node_which_has_slept_since_the_last() {
         assert_eq!((farm.members().len(), farm.replays.borrow().len()), (3, 0));
     });
     assert!(reached.contains_key("a node had lost its last registration"));
+}
+
+#[test]
+fn nor_do_two_of_which_the_first_falls_into_a_registration() {
+    simulate(8, async || {
+        let farm = on_lio(1).await;
+        farm.host(0).pause();
+        let (tool, held) = (farm.connect().await, trap("iscsi.admit.after_register", Fault::Delay(ms(100))));
+        let restart = async {
+            until("it has begun", || held.get().is_some()).await;
+            farm.disk.restart();
+        };
+        tokio::join!(tool.register(1), restart).0.unwrap();
+        farm.disk.restart();
+        assert!(farm.connect().await.is_reserved().await.unwrap());
+    });
 }
 
 #[test]

@@ -11,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::farm::{Farm, ms, pick, simulate, until};
 
-const CHANNEL: Channel = Channel(40);
+const CHANNEL: Channel = Channel::Grown;
 
 #[test]
 fn messages_of_any_size_survive_broken_connections_and_a_late_listener() {

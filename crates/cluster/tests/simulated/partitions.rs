@@ -65,7 +65,7 @@ fn acknowledgements_of_what_was_sent_before_a_one_way_cut_cost_the_winning_side_
         farm.chatter.set(None);
         let pairs = || (0..nodes).flat_map(|a| (0..nodes).map(move |b| (a, b))).filter(|(a, b)| a != b);
         let send = |(from, to): (usize, usize)| {
-            farm.host(from).enter(|| farm.node(from).send(farm.node(to).me(), Channel(40), Bytes::new()));
+            farm.host(from).enter(|| farm.node(from).send(farm.node(to).me(), Channel::Grown, Bytes::new()));
         };
         pairs().for_each(send);
         sleep(ms(6000)).await;
@@ -121,7 +121,7 @@ fn one_message_that_asks_for_no_answer_is_enough_to_find_a_cut_in_either_directi
         farm.chatter.set(None);
         let (from, to) = (0, 1 + random() as usize % 11);
         let (sender, receiver) = (farm.node(from), farm.node(to).me());
-        let send = || farm.host(from).enter(|| sender.send(receiver, Channel(40), Bytes::new()));
+        let send = || farm.host(from).enter(|| sender.send(receiver, Channel::Grown, Bytes::new()));
         send();
         sleep(ms(pick(&[1000, 8000]))).await;
         let (view, (a, b)) = (sender.view().number, pick(&[(from, to), (to, from)]));
@@ -197,7 +197,7 @@ fn a_node_whose_large_packets_are_lost_goes_alone_whichever_way_they_are_lost() 
         let other = pick(&healthy);
         let (from, to) = if ways[0] { (faulty, other) } else { (other, faulty) };
         let large = Bytes::from(vec![0; 100_000]);
-        farm.host(from).enter(|| farm.node(from).send(farm.node(to).me(), Channel(40), large));
+        farm.host(from).enter(|| farm.node(from).send(farm.node(to).me(), Channel::Grown, large));
         assert_eq!(survivors(&farm, 5).await, healthy);
     });
 }

@@ -19,8 +19,8 @@ use futures::FutureExt;
 
 use crate::farm::{Farm, ms, pick, until};
 
-const COUNTED: Channel = Channel(16);
-const ECHO: Channel = Channel(17);
+const COUNTED: Channel = Channel::Reclaim;
+const ECHO: Channel = Channel::Totals;
 
 /// How late the kernel may start a timeout that ends with the lease.
 const LATE_TIMEOUT: Duration = ms(150);

@@ -68,7 +68,7 @@ async fn time_to_fence(silence: fn(Host), is_awaited: bool) -> Duration {
     let (silent, caller) = (farm.node(1).me(), farm.node(2));
     silence(farm.host(1));
     if is_awaited {
-        farm.host(2).spawn(async move { caller.call(silent, Channel(40), Bytes::new()).await });
+        farm.host(2).spawn(async move { caller.call(silent, Channel::Grown, Bytes::new()).await });
     }
     until("it is gone", || farm.all_see(silent, None)).await
 }

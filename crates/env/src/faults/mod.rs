@@ -3,6 +3,9 @@
 #[cfg(feature = "faults")]
 pub(crate) mod table;
 
+/// Whether this build has the hooks. Cargo turns them on in `allmend` whenever it builds the whole workspace.
+pub const HAS_FAULTS: bool = cfg!(feature = "faults");
+
 /// A step at which a test may kill, stop or delay this node. Does not yield unless a test asks.
 #[inline]
 pub async fn failpoint(name: &'static str) {
@@ -15,6 +18,17 @@ pub async fn failpoint(name: &'static str) {
         Box::pin(table::perform(name, action)).await;
     }
     let _ = name;
+}
+
+/// Whether a test has asked for this step to be left out.
+#[inline]
+pub fn is_skipped(name: &'static str) -> bool {
+    #[cfg(feature = "faults")]
+    if table::hit(name) == Some(table::Action::Skip) {
+        return true;
+    }
+    let _ = name;
+    false
 }
 
 /// Counts a rare path, so that a campaign of simulations can prove that it got there.
@@ -52,6 +66,12 @@ bugs! {
     NoFencing = "no-fencing",
     /// Answer from caches without a lease.
     NoLease = "no-lease",
+    /// Overwrite in place what a snapshot has.
+    SnapshotOverwritten = "snapshot-overwritten",
+    /// Call a snapshot ready though buffered writes from before it are not in it.
+    SnapshotMissesBuffers = "snapshot-misses-buffers",
+    /// Free a deleted snapshot's blocks though an older one has them too.
+    PruneIgnoresBirth = "prune-ignores-birth",
     /// Return from `close` before the commit.
     CloseWithoutCommit = "close-without-commit",
     /// Commit a file's size before its data.
@@ -76,6 +96,12 @@ bugs! {
     NameOutlivesChange = "name-outlives-change",
     /// Leave the kernel's size short when another node extends an open file.
     SizeNotRaised = "size-not-raised",
+    /// Let an `open` keep the pages that have outlasted their file's lock.
+    OldPagesKept = "old-pages-kept",
+    /// Raise the kernel's size while a reader may have the last page in hand.
+    LastPageInHand = "last-page-in-hand",
+    /// Leave the kernel the page in which a truncate ends, which it then clears under a reader.
+    CutPageCleared = "cut-page-cleared",
     /// Leave a mapped page in place under a write that bypasses it.
     PageUndoesWrite = "page-undoes-write",
     /// Fill a page that can be dirtied under the shared lock.
@@ -119,6 +145,11 @@ bugs! {
 }
 
 impl Bug {
+    /// Whether only a volume with snapshots can meet it.
+    pub fn needs_snapshots(self) -> bool {
+        matches!(self, Self::SnapshotOverwritten | Self::SnapshotMissesBuffers | Self::PruneIgnoresBirth)
+    }
+
     /// Whether it is planted in the FUSE adapter, where only a system call can meet it.
     pub fn is_in_adapter(self) -> bool {
         self >= Self::OneInodeForTwoNames

@@ -10,6 +10,7 @@
 //! | `hang`     | the whole event loop stands still for good        |
 //! | `hold`     | every task that gets there waits until the line goes |
 //! | `sleep:MS` | every task that gets there sleeps                 |
+//! | `skip`     | a step that asks [`is_skipped`](super::is_skipped) is left out |
 //!
 //! Tests wait for two lines on standard error: `failpoints loaded` and `failpoint NAME`.
 
@@ -29,6 +30,7 @@ pub(super) enum Action {
     Stop,
     Hang,
     Hold,
+    Skip,
     Sleep(Duration),
 }
 
@@ -48,6 +50,7 @@ impl Rule {
             "stop" => Action::Stop,
             "hang" => Action::Hang,
             "hold" => Action::Hold,
+            "skip" => Action::Skip,
             other => Action::Sleep(Duration::from_millis(other.strip_prefix("sleep:")?.parse().ok()?)),
         };
         let skip = words.next().map_or(Some(0), |count| count.parse().ok())?;
@@ -89,7 +92,9 @@ fn load(path: &Path) {
     let old = std::mem::take(&mut *rules);
     for line in text.lines().filter(|line| !line.trim().is_empty()) {
         let Some(mut rule) = Rule::parse(line) else {
-            announce(format!("ignoring `{line}`: write `name kill|stop|hang|hold|sleep:MS [skip-count]`"));
+            announce(format!(
+                "ignoring `{line}`: write `name kill|stop|hang|hold|skip|sleep:MS [skip-count]`"
+            ));
             continue;
         };
         rule.passes = old.iter().find(|old| old.same_line(&rule)).map_or(0, |old| old.passes);
@@ -117,6 +122,7 @@ pub(super) async fn perform(name: &str, action: Action) {
         Action::Kill => raise(Signal::KILL),
         Action::Stop => raise(Signal::STOP),
         Action::Sleep(duration) => crate::sleep(duration).await,
+        Action::Skip => {}
         Action::Hang => std::thread::sleep(Duration::MAX),
         Action::Hold => {
             while rules().iter().any(|rule| rule.name == name && rule.action == Action::Hold) {

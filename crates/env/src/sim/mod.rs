@@ -17,6 +17,7 @@
 //! ```
 //!
 //! `ALLMEND_SIM_LOG=debug` (any `tracing` filter) prints the log, with virtual time and host on each line.
+//! `ALLMEND_SIM_SHIFT=N` adds N to every seed, which shows whether a test passes only by the luck of its own.
 
 mod executor;
 mod host;
@@ -51,7 +52,9 @@ pub struct Sim {
 impl Sim {
     /// Starts a simulation. Panics if this thread already has one.
     pub fn new(seed: u64) -> Self {
-        world::install(World::new(seed));
+        let shift = std::env::var("ALLMEND_SIM_SHIFT")
+            .map_or(0, |shift| shift.parse().expect("ALLMEND_SIM_SHIFT must be a whole number"));
+        world::install(World::new(seed.wrapping_add(shift)));
         Self { log: log::start(), _not_send: std::marker::PhantomData }
     }
 

@@ -11,10 +11,11 @@
 use allmend_cluster::{SlotState, SlotStatus, Timing};
 use allmend_device::Disk;
 use allmend_env::{failpoint, sleep};
+use allmend_format::snapshot::VOLUME_BLOCKS_MAX;
 use allmend_format::{Feature, Features, Superblock};
 
 use super::orders::Agent;
-use crate::peers::ENABLE;
+use crate::peers::Channel;
 use crate::{Error, Fs, VolumeError, read_superblock};
 
 /// How often to look whether an older node that seems dead has been fenced. The looks are at least a lease apart.
@@ -27,12 +28,23 @@ impl Fs {
         self.change_superblock(async {
             self.check_all_know(features).await?;
             let mut next = Superblock::clone(&self.superblock);
+            let before = next.features;
+            if features.contains(&Feature::Snapshots) && next.blocks > VOLUME_BLOCKS_MAX {
+                return Err(VolumeError::Unfinished("a volume of over 1 PiB cannot have snapshots".into()));
+            }
+            let is_new = |feature| features.contains(&feature) && !before.is_active(feature);
+            let check_room = async || match is_new(Feature::SeparateCopies) {
+                true => self.disk.check_room_for_copies().await,
+                false => Ok(()),
+            };
+            check_room().await?;
             failpoint("fs.features.before_announcing").await;
             features.iter().for_each(|feature| next.features.announce(*feature));
             let announced = self.publish(&next).await;
             // This names a node that has slipped in, and outwaits one that has died before it could enter the view.
             self.check_all_know(features).await.and(announced)?;
-            if features.contains(&Feature::TableCopy) && !next.features.is_active(Feature::TableCopy) {
+            check_room().await?;
+            if is_new(Feature::TableCopy) || is_new(Feature::SeparateCopies) {
                 self.disk.write_both_tables().await?;
             }
             failpoint("fs.features.before_activating").await;
@@ -60,24 +72,13 @@ impl Fs {
         })
     }
 
-    /// Fails if a tenant that is not fenced is too old for `features`. If it seems dead, its fence is waited for.
     async fn check_all_know(&self, features: &[Feature]) -> Result<(), VolumeError> {
-        let mut looks = 0;
-        loop {
-            let slots = outdated(self.disk.raw(), &self.superblock, features).await?;
-            looks += 1;
-            if slots.is_empty() {
-                return Ok(());
-            } else if looks == LOOKS_MAX || slots.iter().any(|slot| slot.state == SlotState::Active) {
-                return Err(refusal(&slots));
-            }
-            sleep(Timing::LEASE).await;
-        }
+        refuse_older_nodes(self.disk.raw(), &self.superblock, protocol_of(features)).await
     }
 
     /// Turns features on when `allmend features enable` asks. They travel by name, which no release changes.
     pub(crate) fn serve_features(&self) {
-        self.serve_orders(ENABLE, async |fs, names: Vec<String>| {
+        self.serve_orders(Channel::Enable, async |fs, names: Vec<String>| {
             let features: Result<Vec<_>, _> = names.iter().map(|name| name.parse()).collect();
             fs.enable_features(&features.map_err(VolumeError::Unfinished)?).await
         });
@@ -88,26 +89,51 @@ impl Fs {
 #[allmend_env::boxed]
 pub async fn order_features(disk: &Disk, features: &[Feature]) -> Result<bool, VolumeError> {
     let Some(agent) = Agent::find(disk).await? else { return Ok(false) };
-    if is_outdated(&agent.slot, features) {
-        let slots = outdated(disk, &read_superblock(disk).await?, features).await?;
+    if is_outdated(&agent.slot, protocol_of(features)) {
+        let slots = outdated(disk, &read_superblock(disk).await?, protocol_of(features)).await?;
         return Err(refusal(if slots.is_empty() { std::slice::from_ref(&agent.slot) } else { &slots }));
     }
-    agent.order(ENABLE, &Vec::from_iter(features.iter().map(Feature::to_string))).await.map(|()| true)
+    agent
+        .order(Channel::Enable, &Vec::from_iter(features.iter().map(Feature::to_string)))
+        .await
+        .map(|()| true)
+}
+
+/// Fails if a tenant that is not fenced is too old for this `protocol`. If it seems dead, its fence is waited for.
+pub(super) async fn refuse_older_nodes(
+    disk: &Disk,
+    superblock: &Superblock,
+    protocol: u16,
+) -> Result<(), VolumeError> {
+    let mut looks = 0;
+    loop {
+        let slots = outdated(disk, superblock, protocol).await?;
+        looks += 1;
+        if slots.is_empty() {
+            return Ok(());
+        } else if looks == LOOKS_MAX || slots.iter().any(|slot| slot.state == SlotState::Active) {
+            return Err(refusal(&slots));
+        }
+        sleep(Timing::LEASE).await;
+    }
+}
+
+fn protocol_of(features: &[Feature]) -> u16 {
+    features.iter().map(|feature| feature.about().protocol).max().unwrap_or(0)
 }
 
 async fn outdated(
     disk: &Disk,
     superblock: &Superblock,
-    features: &[Feature],
+    protocol: u16,
 ) -> Result<Vec<SlotStatus>, VolumeError> {
     let mut slots = allmend_cluster::status(disk, superblock).await?.slots;
-    slots.retain(|slot| is_outdated(slot, features));
+    slots.retain(|slot| is_outdated(slot, protocol));
     Ok(slots)
 }
 
-/// Whether the slot has a tenant that may still write, and does not know one of `features`.
-fn is_outdated(slot: &SlotStatus, features: &[Feature]) -> bool {
-    let needed = features.iter().map(|feature| feature.about().protocol).max().unwrap_or(0);
+/// Whether the slot has a tenant that may still write, and does not speak the `needed` version of the protocol.
+fn is_outdated(slot: &SlotStatus, needed: u16) -> bool {
     slot.protocols.is_some_and(|spoken| spoken.newest < needed)
         && !matches!(slot.state, SlotState::Fenced | SlotState::Recovering)
 }

@@ -14,7 +14,7 @@ use allmend_format::{GroupId, Slot, Superblock};
 
 use super::orders::Agent;
 use crate::mkfs::format_tables;
-use crate::peers::GROW;
+use crate::peers::Channel;
 use crate::{Fs, VolumeError};
 
 impl Fs {
@@ -24,8 +24,11 @@ impl Fs {
         self.change_superblock(self.grow_alone(slots)).await
     }
 
-    async fn grow_alone(&self, slots: Option<u16>) -> Result<(), VolumeError> {
+    pub(super) async fn grow_alone(&self, slots: Option<u16>) -> Result<(), VolumeError> {
         self.disk.raw().refresh_capacity().await?;
+        if self.superblock.luns() > 1 {
+            self.extend_luns(None, slots).await?;
+        }
         let old: &Superblock = &self.superblock;
         let new = old.laid_out(self.disk.raw().capacity_bytes(), slots)?;
 
@@ -43,7 +46,7 @@ impl Fs {
 
     /// Grows the volume when `allmend grow` asks.
     pub(crate) fn serve_growth(&self) {
-        self.serve_orders(GROW, async |fs, slots| fs.grow(slots).await);
+        self.serve_orders(Channel::Grow, async |fs, slots| fs.grow(slots).await);
     }
 }
 
@@ -52,5 +55,5 @@ impl Fs {
 pub async fn order_growth(disk: &Disk, slots: Option<u16>) -> Result<bool, VolumeError> {
     let Some(agent) = Agent::find(disk).await? else { return Ok(false) };
     tracing::info!("node {} ({}) is growing the volume", agent.slot.node(), agent.slot.name);
-    agent.order(GROW, &slots).await.map(|()| true)
+    agent.order(Channel::Grow, &slots).await.map(|()| true)
 }

@@ -12,7 +12,8 @@ use allmend_locks::Mode;
 use futures::future::join_all;
 
 use crate::mkfs::write_superblock;
-use crate::peers::{GROWN, encode};
+use crate::peers::GROWN;
+use crate::volume::NoAnswer;
 use crate::{Error, Fs, Lock, VolumeError};
 
 impl Fs {
@@ -41,8 +42,11 @@ impl Fs {
         self.cluster.refresh_view(self.cluster.read_view_number().await?).await;
         let view = self.cluster.view();
         let told = view.members.iter().map(async |member| {
-            let Ok(answer) = self.cluster.call(member.node, GROWN, encode(&())).await else { return Ok(()) };
-            let read: Result<(), &str> = postcard::from_bytes(&answer).unwrap_or(Err("it is unmounting"));
+            let read = match self.ask(member.node, GROWN, &()).await {
+                Ok(read) => read,
+                Err(NoAnswer::Gone) => Ok(()),
+                Err(_) => Err("it gives no answer".to_owned()),
+            };
             read.map_err(|why| VolumeError::Unfinished(format!("node {} cannot follow: {why}", member.node)))
         });
         join_all(told).await.into_iter().collect()

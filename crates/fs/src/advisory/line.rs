@@ -9,13 +9,15 @@
 //!
 //! Waiters follow a lock to its next node one at a time, so several nodes can have lines for it. Each line therefore keeps its
 //! node among those that are asked, and a waiter whose try finds an older one who is due goes to stand behind him.
+//! A line stays open for one who is on his way to it, or he would come to a node that nobody asks.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::rc::Rc;
+use std::time::Duration;
 
-use allmend_env::{Instant, Pace};
+use allmend_env::{Instant, Pace, now, pause_for};
 use allmend_locks::Pin;
 use tokio::sync::{Notify, oneshot};
 
@@ -28,10 +30,15 @@ type Rank = (Instant, Ticket);
 /// [`Line::first_due`] looks at no more than so many who have been called, and as many who have not.
 const ELDERS_MAX: usize = 32;
 
+/// How long a line stays open for a caller on another node who has just been refused here.
+const ARRIVAL_MAX: Duration = Duration::from_millis(50);
+
 #[derive(Default)]
 pub(super) struct Line {
     /// The pin on the file's turn, from the last lock that was held here.
     pub turn: Cell<Option<Rc<Pin>>>,
+    /// Until when it stays, though it is empty.
+    open_until: Cell<Instant>,
     waiters: RefCell<BTreeMap<Rank, Waiter>>,
     /// The claims of those who have been called, each under a locker of its own.
     called: RefCell<(Table, Quota)>,
@@ -65,6 +72,10 @@ impl Line {
         self.waiters.borrow().is_empty() && self.called.borrow().0.is_empty()
     }
 
+    pub fn expect_arrival(&self) {
+        self.open_until.set(now() + ARRIVAL_MAX);
+    }
+
     pub fn note_change(&self) {
         self.is_stale.set(true);
         self.changed.notify_one();
@@ -91,9 +102,13 @@ impl Line {
     /// wait, a change makes one task ready.
     pub async fn serve(&self, is_blocked: impl IsBlocked) {
         let pace = Pace::default();
-        while !self.is_empty() {
+        while !self.is_empty() || now() < self.open_until.get() {
             if !self.is_stale.take() {
-                self.changed.notified().await;
+                let rest = self.open_until.get().saturating_duration_since(now());
+                match self.is_empty() {
+                    true => pause_for(rest, self.changed.notified()).await,
+                    false => self.changed.notified().await,
+                }
                 continue;
             }
             self.is_passing.set(true);

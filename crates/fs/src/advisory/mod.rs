@@ -1,8 +1,9 @@
 //! `flock` and `fcntl` locks across nodes.
 //!
 //! A lock is recorded only on the node whose program holds it. So unlocking sends nothing, and a node's
-//! locks end with it: once it is fenced and its lease is out, nobody asks it any more. Only an upgrade
-//! passes them on (see `bequest`).
+//! locks end with it: once it is fenced and its lease is out, nobody asks it any more. An upgrade
+//! passes them on (see `bequest`), and they are kept for a successor for some seconds (see `retained`). A later one gets back
+//! those that nobody has missed (see `reclaim`).
 //!
 //! To add a lock, a node takes the file's *turn*, a cluster lock, and asks the nodes that have the turn
 //! pinned whether they hold anything in the way. A node pins it for as long as it holds any lock on the
@@ -12,9 +13,12 @@
 //! The turn is held only while asking, never while waiting for a lock and never with another cluster lock.
 
 mod bequest;
+mod grants;
 mod intervals;
 mod line;
 mod quota;
+mod reclaim;
+mod retained;
 mod table;
 mod trust;
 mod waits;
@@ -24,6 +28,7 @@ use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::{Rc, Weak};
 
+use allmend_cluster::View;
 use allmend_env::{Instant, failpoint, reached};
 use allmend_format::{FileId, NodeId};
 use allmend_locks::{Guard, Mode, Pin};
@@ -35,11 +40,13 @@ pub use self::bequest::Bequest;
 use self::line::Line;
 pub use self::quota::LOCKS_PER_USER_MAX;
 use self::quota::Quota;
+pub use self::reclaim::LockObserver;
 pub use self::table::{Claim, Locker};
 use self::table::{Origin, Table, Ticket};
-pub use self::trust::TRUST_TIME;
+pub use self::trust::{EXTENDER_WAIT_MAX, LockedFile, TRUST_TIME};
 use crate::data::AdvisoryLocks;
 use crate::peers::OBSTACLE;
+use crate::volume::unless_gone;
 use crate::{Error, Fs, Handle, Lock, Result, interrupt};
 
 /// The files on which this node holds locks.
@@ -53,6 +60,8 @@ pub(crate) struct Advisory {
     last_ticket: Cell<Ticket>,
     contested: wal_index::Contested,
     trusts: trust::Trusts,
+    grants: RefCell<grants::Grants>,
+    observer: RefCell<Option<Rc<dyn LockObserver>>>,
 }
 
 /// One file on which this node holds locks.
@@ -62,6 +71,8 @@ struct Locked {
     is_wal_index: bool,
     /// The pin on the file's turn, which tells other nodes to ask this one.
     turn: Rc<Pin>,
+    /// See [`Fs::mark_write_lock`].
+    mark: Option<Pin>,
 }
 
 /// Kept in a handle through which a lock was taken. Dropping it ends all such locks.
@@ -90,7 +101,7 @@ impl Drop for Locking {
 }
 
 impl Handle {
-    /// Whether a lock has ever been taken through it.
+    /// Whether a lock may ever have been taken through it.
     pub fn has_locked(&self) -> bool {
         self.locking.get().is_some()
     }
@@ -110,6 +121,15 @@ struct Obstacle {
     is_held: bool,
 }
 
+/// What the other nodes have that bears on a lock.
+enum Found {
+    /// Nothing, for as long as this turn is held.
+    Free(Guard),
+    Obstacle(Obstacle),
+    /// Only the successors of these can tell.
+    Retained(Vec<NodeId>),
+}
+
 fn obstacle_in(table: &Table, is_wal_index: bool, wanted: &Claim, origin: Origin) -> Option<Claim> {
     if is_wal_index && origin == Origin::Elsewhere && wanted.bytes == wal_index::IN_USE {
         return table.obstacle(&wanted.exclusive(), origin).map(Claim::exclusive);
@@ -123,7 +143,10 @@ impl Advisory {
     fn change<T>(&self, file: FileId, change: impl FnOnce(&mut Table, &mut Quota) -> T) -> Option<T> {
         let mut files = self.files.borrow_mut();
         let locked = files.get_mut(&file)?;
+        let observer = self.observer.borrow();
+        locked.table.changes = observer.as_ref().map(|_| Default::default());
         let outcome = change(&mut locked.table, &mut self.quota.borrow_mut());
+        observer.iter().for_each(|observer| locked.tell_changes(&**observer));
         self.lines.borrow().get(&file).inspect(|line| {
             line.turn.set(Some(locked.turn.clone()));
             line.note_change();
@@ -132,6 +155,15 @@ impl Advisory {
             files.remove(&file);
         }
         Some(outcome)
+    }
+
+    /// Gives `file` a table, unless it has one, for a lock that is about to be added under its `turn`.
+    fn enter(&self, file: FileId, turn: &Guard, mark: Option<Pin>, is_wal_index: bool) {
+        let new = || Locked { table: Table::default(), is_wal_index, turn: turn.pin().into(), mark: None };
+        let mut files = self.files.borrow_mut();
+        let locked = files.entry(file).or_insert_with(new);
+        locked.is_wal_index |= is_wal_index;
+        locked.mark = mark.or(locked.mark.take());
     }
 
     fn covers(&self, file: FileId, wanted: &Claim) -> bool {
@@ -152,7 +184,7 @@ impl Advisory {
 
 impl Fs {
     /// Takes a lock, or changes the mode of one, unless another locker is in the way. It waits only for
-    /// a silent node that may hold a lock on the file. Unlike most calls, it may be cancelled.
+    /// a silent or retained node that may hold a lock on the file. Unlike most calls, it may be cancelled.
     #[allmend_env::boxed]
     pub async fn try_lock(&self, handle: &Handle, claim: &Claim) -> Result<bool> {
         Ok(self.unless_stopped(self.attempt(handle, claim, None)).await?.is_none())
@@ -174,6 +206,11 @@ impl Fs {
     /// Whether `locker` has an exclusive lock on any of these bytes, through whichever handle it was taken.
     pub fn holds_write_lock(&self, handle: &Handle, locker: Locker, bytes: &Range<u64>) -> bool {
         self.advisory.files.borrow().get(&handle.file()).is_some_and(|it| it.table.holds(locker, bytes))
+    }
+
+    /// Whether anybody on this node may hold a lock on `file`.
+    pub fn may_be_locked(&self, file: FileId) -> bool {
+        self.advisory.files.borrow().contains_key(&file)
     }
 
     /// Whether any lock that was taken through `handle` is still held.
@@ -202,14 +239,13 @@ impl Fs {
         // A caller that was killed during a wait has closed its files, so nothing would end its lock.
         interrupt::check()?;
         if self.needs_turn(handle, claim)? {
+            let mark = self.mark_write_lock(file, claim).await?;
             let turn = match self.survey(file, claim, since).await? {
                 Ok(turn) => turn,
                 Err(obstacle) => return Ok(Some(obstacle)),
             };
             interrupt::check()?;
-            let new = || Locked { table: Table::default(), is_wal_index: false, turn: turn.pin().into() };
-            self.advisory.files.borrow_mut().entry(file).or_insert_with(new).is_wal_index |=
-                self.marks_wal_index(file, claim);
+            self.advisory.enter(file, &turn, mark, self.marks_wal_index(file, claim));
         }
         let ticket = self.ticket_of(handle);
         let add = |table: &mut Table, quota: &mut Quota| table.add(claim.clone(), ticket, quota);
@@ -245,6 +281,16 @@ impl Fs {
         claim: &Claim,
         since: Option<Instant>,
     ) -> Result<Result<Guard, Obstacle>> {
+        loop {
+            match self.survey_once(file, claim, since).await? {
+                Found::Free(turn) => return Ok(Ok(turn)),
+                Found::Obstacle(obstacle) => return Ok(Err(obstacle)),
+                Found::Retained(nodes) => self.outlast_retention(file, &nodes).await?,
+            }
+        }
+    }
+
+    async fn survey_once(&self, file: FileId, claim: &Claim, since: Option<Instant>) -> Result<Found> {
         if claim.bytes == wal_index::IN_USE {
             self.advisory.contested.give_way(file).await;
         }
@@ -260,13 +306,14 @@ impl Fs {
         }
         self.cluster.lease().await?;
         if let Some(obstacle) = here() {
-            return Ok(Err(obstacle));
+            return Ok(Found::Obstacle(obstacle));
         }
         let turn = self.take_lock(Lock::Advisory(file.block()).key(), Mode::Exclusive).await?;
         let asked = self.toward_other_nodes(file, claim);
         let ask = async |node| {
-            let answer: Option<Option<Claim>> =
-                self.unless_unrecoverable(node, self.ask_for_sure(node, OBSTACLE, &(file, &asked))).await??;
+            let answer: Option<Option<Claim>> = unless_gone(
+                self.unless_unrecoverable(node, self.ask(node, OBSTACLE, &(file, &asked))).await?,
+            )?;
             if answer.is_none() {
                 reached("a node's advisory locks ended with it");
             }
@@ -285,15 +332,35 @@ impl Fs {
         };
         let elsewhere = join_all(self.locks.pinners(&turn).await?.into_iter().map(ask)).await;
         let elsewhere = elsewhere.into_iter().collect::<Result<Vec<_>>>()?;
+        let retained = self.retained_in_way_of(file, &asked).await?;
         failpoint("fs.advisory.after_survey").await;
-        self.cluster.lease().await?;
+        let view = self.trusted_lease().await?;
         let elder = || {
             Some(Obstacle { claim: self.advisory.elder(file, claim, since?)?, node: None, is_held: false })
         };
-        Ok(here()
-            .or_else(|| elsewhere.into_iter().flatten().min_by_key(|it| !it.is_held))
-            .or_else(elder)
-            .map_or(Ok(turn), Err))
+        let obstacle =
+            here().or_else(|| elsewhere.into_iter().flatten().min_by_key(|it| !it.is_held)).or_else(elder);
+        Ok(match obstacle {
+            Some(obstacle) => Found::Obstacle(obstacle),
+            None if !retained.is_empty() => Found::Retained(retained),
+            None => {
+                self.advisory.grants.borrow_mut().note(file, &asked, view);
+                Found::Free(turn)
+            }
+        })
+    }
+
+    /// Waits until this node has its lease, in a view that does not suspect it. Returns the number of that view.
+    async fn trusted_lease(&self) -> Result<u64> {
+        let trusts = |view: &Rc<View>| view.standing(self.cluster.me()).is_some_and(|it| !it.is_silent());
+        loop {
+            self.cluster.lease().await?;
+            let view = self.cluster.view();
+            if trusts(&view) {
+                return Ok(view.number);
+            }
+            self.cluster.views().wait_for(trusts).await.map_err(|_| Error::Stopped)?;
+        }
     }
 
     /// Runs `work`, but fails as soon as this node stops, after which no other node would answer it.
@@ -318,9 +385,10 @@ impl Fs {
                 kernel.closes_heard().await;
                 kernel.unmappings_heard(file).await;
             }
-            fs.advisory.obstacle(file, &claim, Origin::Elsewhere)
+            fs.advisory.obstacle(file, &claim, Origin::Elsewhere).inspect(|_| fs.line(file).expect_arrival())
         });
         self.serve_lines();
         self.serve_trusts();
+        self.serve_grants();
     }
 }

@@ -75,6 +75,14 @@ pub(super) struct Table {
     by_ticket: BTreeSet<(Ticket, Locker, u64)>,
     /// One set for each kind of locker and each mode: see [`class`].
     by_bytes: [Intervals; 4],
+    /// While this is set, it gets every change but a [`Table::close`].
+    pub changes: Option<Changes>,
+}
+
+#[derive(Default)]
+pub(super) struct Changes {
+    pub added: Vec<(Claim, Ticket)>,
+    pub removed: Vec<(Claim, Ticket)>,
 }
 
 fn class(locker: Locker, mode: Mode) -> usize {
@@ -135,11 +143,15 @@ impl Table {
         Ok(())
     }
 
-    /// Enters a claim from another table as it is, whatever its user's quota.
+    /// Enters a claim from another table in place of what its locker has of those bytes, whatever its user's quota.
     pub fn add_regardless(&mut self, claim: Claim, ticket: Ticket, quota: &mut Quota) {
-        if self.overlapping(claim.locker, &claim.bytes).next().is_none() {
-            self.insert(claim, ticket, quota);
-        }
+        self.cut_regardless(claim.locker, &claim.bytes, quota);
+        self.insert(claim, ticket, quota);
+    }
+
+    /// The ticket of a claim that is `held` here.
+    pub fn ticket_of(&self, held: &Claim) -> Ticket {
+        self.claims[&(held.locker, held.bytes.start)].1
     }
 
     pub fn claims(&self) -> impl Iterator<Item = &(Claim, Ticket)> {
@@ -153,6 +165,11 @@ impl Table {
         if let Some(held) = self.overlapping(locker, bytes).next().filter(is_split) {
             quota.check(held.uid)?;
         }
+        self.cut_regardless(locker, bytes, quota);
+        Ok(())
+    }
+
+    fn cut_regardless(&mut self, locker: Locker, bytes: &Range<u64>, quota: &mut Quota) {
         let touched: Vec<_> = self.overlapping(locker, bytes).map(|held| held.bytes.start).collect();
         for start in touched {
             let (held, ticket) = self.remove(locker, start, quota);
@@ -161,11 +178,11 @@ impl Table {
                 self.insert(Claim { bytes, ..held }, ticket, quota);
             }
         }
-        Ok(())
     }
 
     /// Drops the locks that were taken through one handle.
     pub fn close(&mut self, ticket: Ticket, quota: &mut Quota) {
+        self.changes = None;
         let taken = (ticket, Locker::LOWEST, 0)..(ticket + 1, Locker::LOWEST, 0);
         while let Some(&(_, locker, start)) = self.by_ticket.range(taken.clone()).next() {
             self.remove(locker, start, quota);
@@ -188,6 +205,7 @@ impl Table {
     fn insert(&mut self, claim: Claim, ticket: Ticket, quota: &mut Quota) {
         let (locker, start) = (claim.locker, claim.bytes.start);
         quota.charge(claim.uid);
+        self.changes.iter_mut().for_each(|changes| changes.added.push((claim.clone(), ticket)));
         self.by_ticket.insert((ticket, locker, start));
         self.by_bytes[class(locker, claim.mode)].insert((start, locker), claim.bytes.end);
         self.claims.insert((locker, start), (claim, ticket));
@@ -196,6 +214,7 @@ impl Table {
     fn remove(&mut self, locker: Locker, start: u64, quota: &mut Quota) -> (Claim, Ticket) {
         let (claim, ticket) = self.claims.remove(&(locker, start)).expect("it has just been found");
         quota.refund(claim.uid);
+        self.changes.iter_mut().for_each(|changes| changes.removed.push((claim.clone(), ticket)));
         self.by_ticket.remove(&(ticket, locker, start));
         self.by_bytes[class(locker, claim.mode)].remove((start, locker));
         (claim, ticket)

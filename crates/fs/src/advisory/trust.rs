@@ -3,14 +3,15 @@
 //! A *trustee* pins what that node had pinned, and answers for its locks as it does for its own. So to all others,
 //! of whatever release, the locks have merely gained a holder. It says at the end whether it has kept them throughout.
 //!
-//! It also stands in for that node's kernel: it keeps writers from its programs, and extenders waiting until it has their sizes.
+//! It also stands in for that node's kernel: it keeps writers from its programs, extenders waiting until it has their sizes, and
+//! renames until it can follow them.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_cluster::Standing;
-use allmend_env::{failpoint, pause_for, reached, sleep, spawn};
+use allmend_env::{failpoint, pause_for, reached, sleep, spawn, timeout};
 use allmend_format::{FileId, NodeId};
 use allmend_locks::{Mode, Pin};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -20,8 +21,11 @@ use serde::{Deserialize, Serialize};
 use super::quota::Quota;
 use super::table::{Claim, Origin, Table};
 use super::{Advisory, obstacle_in};
-use crate::peers::{END_TRUST, ENTRUST, EXTENDED, RUNS};
-use crate::{Fs, Lock, Result};
+use crate::peers::{Channel, EXTENDED, Question, RUNS};
+use crate::{Fs, ListPin, Lock, Result};
+
+pub(super) const ENTRUST: Question<Estate, bool> = Question::new(Channel::Entrust);
+pub(super) const END_TRUST: Question<u64, bool> = Question::new(Channel::EndTrust);
 
 /// How long a successor has to take its locks.
 pub const TRUST_TIME: Duration = Duration::from_secs(30);
@@ -29,9 +33,8 @@ pub const TRUST_TIME: Duration = Duration::from_secs(30);
 /// How long a trustee puts off its own going for the sake of its trusts.
 pub(super) const PUTTING_OFF_MAX: Duration = Duration::from_secs(10);
 
-/// How long an extender waits for a successor, which may need a lock that the extender's truncate keeps. If none has come by
-/// then, the old node's watchdog has hidden the ends.
-const EXTENDER_WAIT_MAX: Duration = Duration::from_secs(5);
+/// How long an extender waits for a successor, which may need a lock that the extender's truncate keeps.
+pub const EXTENDER_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// More files and locks than this may keep a trustee's thread for as long as an early fence takes.
 const LARGE_ESTATE: usize = 10_000;
@@ -50,9 +53,12 @@ pub(super) struct Estate {
     pub locked: Vec<LockedFile>,
 }
 
+/// The advisory locks that a node has in one file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct LockedFile {
+pub struct LockedFile {
+    /// The file.
     pub file: FileId,
+    /// Whether it is the index of a SQLite database in WAL mode, which only one node may use at a time.
     pub is_wal_index: bool,
     /// Each with the caller's number for the handle through which it was taken.
     pub claims: Vec<(u64, Claim)>,
@@ -80,8 +86,10 @@ struct Trust {
     /// Each table with whether its file is a WAL index.
     tables: FxHashMap<FileId, (Table, bool)>,
     open: FxHashSet<FileId>,
+    /// Set once an extender has waited for [`EXTENDER_WAIT_MAX`], so that no other needs to.
+    is_outwaited: Cell<bool>,
     /// Set once all were taken while their node still had its own.
-    pins: RefCell<Option<Vec<Pin>>>,
+    pins: RefCell<Option<(ListPin, Vec<Pin>)>>,
 }
 
 impl Trusts {
@@ -145,15 +153,30 @@ impl Fs {
         self.advisory.trusts.held.borrow().values().any(|it| it.open.contains(&file))
     }
 
+    /// Returns once this node keeps `file` for no successor.
+    pub(crate) async fn outlast_trusts_of(&self, file: FileId) {
+        while self.is_in_trust(file) {
+            sleep(POLL).await;
+        }
+    }
+
     /// See [`Trusts::runs`].
     pub(crate) fn runs_in_trust(&self, file: FileId) -> bool {
         self.advisory.trusts.runs(file)
     }
 
+    pub(crate) fn is_trustee(&self) -> bool {
+        !self.advisory.trusts.is_empty()
+    }
+
+    pub(crate) async fn outlast_own_trusts(&self) {
+        self.advisory.trusts.outlast().await;
+    }
+
     /// Waits, before this node leaves, for the successors whose locks it holds.
     pub(crate) async fn outlast_trusts(&self) {
         self.advisory.trusts.accepting.set(Accepting::Nobodys);
-        pause_for(PUTTING_OFF_MAX, self.advisory.trusts.outlast()).await;
+        pause_for(PUTTING_OFF_MAX, self.outlast_own_trusts()).await;
     }
 
     async fn take_in_trust(&self, from: NodeId, estate: Estate) -> bool {
@@ -168,8 +191,8 @@ impl Fs {
         let Some(_turn) = self.background_turn().filter(|_| is_welcome) else { return false };
         let tables = estate.locked.iter().map(|it| (it.file, (it.table(), it.is_wal_index))).collect();
         let open = estate.open.iter().copied().collect();
-        let (running, pins) = Default::default();
-        let (id, trust) = (estate.id, Rc::new(Trust { from, running, tables, open, pins }));
+        let (running, is_outwaited, pins) = Default::default();
+        let (id, trust) = (estate.id, Rc::new(Trust { from, running, tables, open, is_outwaited, pins }));
         trusts.held.borrow_mut().insert(id, trust.clone());
 
         let (pins, ()) = futures::future::join(self.pin_estate(&estate), self.find_programs(&trust)).await;
@@ -196,7 +219,8 @@ impl Fs {
 
     async fn find_programs(&self, trust: &Trust) {
         let ask = async |file: &FileId| {
-            if !file.is_directory() && self.ask(trust.from, RUNS, file).await == Ok(true) {
+            // Only a clear "no" lets writers in.
+            if !file.is_directory() && self.ask(trust.from, RUNS, file).await != Ok(false) {
                 trust.running.borrow_mut().insert(*file);
             }
         };
@@ -209,29 +233,33 @@ impl Fs {
         let held = &self.advisory.trusts.held;
         let with_file = || {
             Vec::from_iter(
-                held.borrow().iter().filter(|(_, it)| it.open.contains(&file)).map(|(id, it)| (*id, it.from)),
+                held.borrow()
+                    .iter()
+                    .filter(|(_, it)| it.open.contains(&file))
+                    .map(|(id, it)| (*id, it.clone())),
             )
         };
-        for (id, from) in with_file().into_iter().filter(|(_, from)| *from != extender) {
+        for (id, trust) in with_file().into_iter().filter(|(_, it)| it.from != extender) {
             let ended = async {
-                while held.borrow().contains_key(&id) {
+                while held.borrow().contains_key(&id) && !trust.is_outwaited.get() {
                     sleep(POLL).await;
                 }
             };
             let news = (file, size);
             tokio::select! {
                 biased;
-                () = pause_for(EXTENDER_WAIT_MAX, ended) => {}
-                Ok(true) = self.ask::<bool>(from, EXTENDED, &news) => {}
+                waited = timeout(EXTENDER_WAIT_MAX, ended) => trust.is_outwaited.update(|was| was || waited.is_err()),
+                Ok(true) = self.ask(trust.from, EXTENDED, &news) => {}
             }
         }
         !with_file().is_empty()
     }
 
-    async fn pin_estate(&self, estate: &Estate) -> Result<Vec<Pin>> {
+    async fn pin_estate(&self, estate: &Estate) -> Result<(ListPin, Vec<Pin>)> {
         let turns = estate.locked.iter().map(|it| Lock::Advisory(it.file.block()));
         let locks = turns.chain(estate.open.iter().copied().map(Lock::File));
         let pin = async |lock: Lock| Ok(self.take_lock(lock.key(), Mode::Shared).await?.pin());
-        stream::iter(locks).map(pin).buffer_unordered(PINNING_WIDTH).try_collect().await
+        let pins = stream::iter(locks).map(pin).buffer_unordered(PINNING_WIDTH).try_collect();
+        futures::future::try_join(self.pin_list(Lock::Upgrades), pins).await
     }
 }

@@ -6,14 +6,18 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Instant, now, pause_for, spawn, timeout};
-use allmend_format::{FileId, NodeId, Protocols};
+use allmend_format::{FileId, NodeId};
 use tokio::sync::oneshot;
 
 use super::Advisory;
-use super::line::{Line, Place};
+use super::line::{IsBlocked, Line, Place};
 use super::table::{Claim, Origin, Ticket};
-use crate::peers::{ELDER, JOIN_LINE, LEAVE_LINE};
+use crate::peers::{Channel, Question};
 use crate::{Fs, Handle, Result};
+
+const JOIN_LINE: Question<(FileId, Claim, Duration, Ticket), ()> = Question::new(Channel::JoinLine);
+const LEAVE_LINE: Question<Ticket, ()> = Question::new(Channel::LeaveLine);
+const ELDER: Question<(FileId, Claim), Option<(Duration, Claim)>> = Question::new(Channel::Elder).since(12);
 
 /// How long a node waits for a lock to clear on behalf of another node. That node may have died, so this one
 /// answers after this long, and is asked again if the lock is still wanted.
@@ -70,30 +74,37 @@ impl Fs {
         claim: &Claim,
         since: Instant,
     ) -> Option<Claim> {
-        let first =
-            self.ask_since::<Option<(Duration, Claim)>>(Protocols::ELDERS, node, ELDER, &(file, claim)).await;
+        let first = self.ask(node, ELDER, &(file, claim.clone())).await;
         Some(first.ok()?.filter(|(waited, _)| *waited > since.elapsed())?.1)
     }
 
     /// Waits to be called in this node's line.
     async fn wait_here(&self, file: FileId, claim: &Claim, origin: Origin, since: Instant) -> Place {
-        let fs = self.this.clone();
-        let is_blocked = move |claim: &Claim, origin| {
-            fs.upgrade().is_some_and(|fs| fs.advisory.obstacle(file, claim, origin).is_some())
-        };
-        let known = self.advisory.lines.borrow().get(&file).cloned();
-        let line = known.clone().unwrap_or_else(Rc::<Line>::default);
-        let mut place = line.join((since, self.advisory.next_ticket()), claim.clone(), origin, &is_blocked);
-        if known.is_none() {
-            self.advisory.lines.borrow_mut().insert(file, line.clone());
-            let fs = self.this.clone();
-            spawn(async move {
-                line.serve(is_blocked).await;
-                fs.upgrade().inspect(|fs| drop(fs.advisory.lines.borrow_mut().remove(&file)));
-            });
-        }
+        let rank = (since, self.advisory.next_ticket());
+        let mut place = self.line(file).join(rank, claim.clone(), origin, &self.is_blocked_in(file));
         place.called().await;
         place
+    }
+
+    /// This node's line for `file`. It ends unless a waiter joins it, or is expected, before anything is awaited.
+    pub(super) fn line(&self, file: FileId) -> Rc<Line> {
+        let open = || {
+            let (fs, line, is_blocked) = (self.this.clone(), Rc::<Line>::default(), self.is_blocked_in(file));
+            let served = line.clone();
+            spawn(async move {
+                served.serve(is_blocked).await;
+                fs.upgrade().inspect(|fs| drop(fs.advisory.lines.borrow_mut().remove(&file)));
+            });
+            line
+        };
+        self.advisory.lines.borrow_mut().entry(file).or_insert_with(open).clone()
+    }
+
+    fn is_blocked_in(&self, file: FileId) -> impl IsBlocked + use<> {
+        let fs = self.this.clone();
+        move |claim: &Claim, origin| {
+            fs.upgrade().is_some_and(|fs| fs.advisory.obstacle(file, claim, origin).is_some())
+        }
     }
 
     /// Waits to be called in the line of `node`, or for as long as that watches. Dropping the result leaves the line,
@@ -107,19 +118,18 @@ impl Fs {
     ) -> oneshot::Sender<()> {
         let claim = &self.toward_other_nodes(file, claim);
         let (fs, ticket) = (self.strong(), self.advisory.next_ticket());
-        let ((place, left), question) = (oneshot::channel(), (file, claim, since.elapsed(), ticket));
+        let ((place, left), question) = (oneshot::channel(), (file, claim.clone(), since.elapsed(), ticket));
         spawn(async move {
             _ = left.await;
-            _ = fs.ask::<()>(node, LEAVE_LINE, &ticket).await;
+            _ = fs.ask(node, LEAVE_LINE, &ticket).await;
         });
-        _ = self.ask::<()>(node, JOIN_LINE, &question).await;
+        _ = self.ask(node, JOIN_LINE, &question).await;
         place
     }
 
     /// Keeps places in this node's lines for waiters on other nodes.
     pub(super) fn serve_lines(&self) {
-        type Question = (FileId, Claim, Duration, Ticket);
-        self.serve(JOIN_LINE, async |fs, node, (file, claim, waited, ticket): Question| {
+        self.serve(JOIN_LINE, async |fs, node, (file, claim, waited, ticket)| {
             let (guest, mut left) = oneshot::channel();
             fs.advisory.guests.borrow_mut().insert((node, ticket), guest);
             let place = tokio::select! {
@@ -135,7 +145,9 @@ impl Fs {
             });
         });
         self.serve(ELDER, async |fs, _, (file, claim): (FileId, Claim)| {
-            fs.advisory.first_due(file, &claim).map(|(began, claim)| (began.elapsed(), claim))
+            let (began, claim) = fs.advisory.first_due(file, &claim)?;
+            fs.line(file).expect_arrival();
+            Some((began.elapsed(), claim))
         });
         self.serve(LEAVE_LINE, async |fs, node, ticket: Ticket| {
             fs.advisory.guests.borrow_mut().remove(&(node, ticket));

@@ -13,8 +13,8 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tokio::sync::oneshot;
 
-use super::BLOCK;
-use crate::{Error, Fs, Result};
+use super::{BLOCK, BlockStore};
+use crate::{Error, Result};
 
 /// Two extents this close together are cheaper to read with what lies between them than in two commands.
 const GAP_BLOCKS: u64 = 8;
@@ -26,14 +26,14 @@ type Wish = (Extent, oneshot::Sender<Result<Bytes>>);
 
 /// The reads of this turn.
 #[derive(Default)]
-pub(crate) struct Gathered(RefCell<Vec<Wish>>);
+pub(super) struct Gathered(RefCell<Vec<Wish>>);
 
-impl Fs {
+impl BlockStore {
     /// What the disk has in `extent`.
-    pub(super) async fn read_gathered(&self, extent: Extent) -> Result<Bytes> {
+    pub(super) async fn read_gathered(self: &Rc<Self>, extent: Extent) -> Result<Bytes> {
         let (sender, bytes) = oneshot::channel();
         if self.gathered.0.borrow().is_empty() {
-            env::spawn(self.strong().read_all_gathered());
+            env::spawn(self.clone().read_all_gathered());
         }
         self.gathered.0.borrow_mut().push((extent, sender));
         bytes.await.unwrap_or(Err(Error::Stopped))
@@ -42,7 +42,7 @@ impl Fs {
     async fn read_all_gathered(self: Rc<Self>) {
         env::yield_now().await;
         let read = async |(run, wishes): (Extent, Vec<Wish>)| {
-            let bytes = self.disk.read_data(run.start.offset(), (run.blocks * BLOCK) as usize).await;
+            let bytes = self.read_unchecked(run).await;
             for (extent, sender) in wishes {
                 let (start, length) = (extent.start.offset() - run.start.offset(), extent.blocks * BLOCK);
                 // A slice would keep the whole run in memory, unknown to the cache.

@@ -54,9 +54,11 @@ impl Fs {
                 space,
                 charge: Default::default(),
                 promise: None,
+                pledge: self.pledge(),
                 size,
                 modified: now(),
                 overwrites_to: 0,
+                dues: Vec::new(),
                 blocks: 0,
                 new_blocks: 0,
             })

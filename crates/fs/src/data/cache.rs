@@ -10,11 +10,11 @@ use allmend_env::{self as env, reached};
 use allmend_format::inode::{FileKind, Flag};
 use bytes::Bytes;
 
-use super::read_ahead::{RUN_BYTES_MAX, Sizes, Stream};
+use super::read_ahead::{Sizes, Stream};
 use super::{BLOCK, blocks_of};
 use crate::blocks::Reason;
 use crate::inode::tree::Tree;
-use crate::inode::{Contents, Inode, Shared};
+use crate::inode::{Contents, Exclusive, Inode, Piece, Shared};
 use crate::{Fs, Handle, Result};
 
 /// A larger file takes longer to use than to wait for, so a walk does not prefetch it.
@@ -23,9 +23,8 @@ const PREFETCHED_BYTES_MAX: u64 = 64 << 10;
 /// No stream is read ahead while this many runs are on their way. They would only queue before the reads that are waited for.
 const AWAITED_RUNS_MAX: u64 = 32;
 
-/// What holes are cached as. Its pages are never touched.
-static ZEROS: std::sync::LazyLock<Bytes> =
-    std::sync::LazyLock::new(|| vec![0; RUN_BYTES_MAX as usize].into());
+/// A write-back of at most this much is a record of a log or a database, and is kept whole.
+const RECORD_BYTES_MAX: usize = 64 << 10;
 
 /// Lets any thread answer reads through one handle from the cache. See [`Fs::cached_reader`].
 #[derive(Clone)]
@@ -79,7 +78,7 @@ impl Fs {
     pub(crate) async fn prefetch_contents(&self, locked: Shared) -> Result<()> {
         let size = locked.fields().size.get();
         if self.lacks_contents(&locked) {
-            let contents = self.contents_of(&locked);
+            let contents = Arc::clone(&self.contents_of(&locked));
             self.start_reads(&locked, &contents, 0..size, Reason::Walk).await?;
             drop(locked);
             contents.arrived(&(0..size)).await;
@@ -99,13 +98,21 @@ impl Fs {
         Ok(contents.lock().read(bytes))
     }
 
+    /// Caches what a write-back that needed old bytes has `written`, since the next one is likely to need the same.
+    pub(super) fn keep_written(&self, locked: &Exclusive, written: Vec<(u64, Bytes)>) {
+        if !written.is_empty() && is_cacheable(locked) {
+            written.iter().for_each(|(index, data)| self.contents_of(locked).add(index * BLOCK, data));
+            self.evict_bytes();
+        }
+    }
+
     /// Sends for the stored `bytes` of the file, and for what the next reads of `stream` are likely to want.
     pub(super) async fn fetch_for(&self, locked: &Shared, stream: &Stream, bytes: Range<u64>) {
         let (sizes, room) = (self.fetch_sizes(), self.room_for_bytes());
         if !is_cacheable(locked) || (bytes.end - bytes.start).max(sizes.tile) > room / 4 {
             return;
         }
-        let (contents, mut length) = (self.contents_of(locked), stream.length_with(&bytes));
+        let (contents, mut length) = (Arc::clone(&self.contents_of(locked)), stream.length_with(&bytes));
         let is_miss = contents.lock().first_gap(bytes.clone()).is_some();
         if is_miss {
             // If it had been read ahead, that was further than the cache could keep.
@@ -157,12 +164,12 @@ impl Fs {
             at = BLOCK * stored.map_or(next.map_or(run.end, |next| next.index), |stored| stored.end());
             let place = self.byte_cache.expect(contents, gap.start..at, reason == Reason::Guess);
             let Some(stored) = stored else {
-                place.fill(ZEROS.slice(..(at - gap.start) as usize));
+                place.fill_with_zeros();
                 continue;
             };
-            let (fs, sums) = (self.strong(), sums.over(stored.index..stored.end()));
+            let (store, sums) = (self.store.clone(), sums.over(stored.index..stored.end()));
             env::spawn(async move {
-                if let Ok(Ok(bytes)) = fs.read_blocks(stored, sums, size, reason).await {
+                if let Ok(Ok(bytes)) = store.read(stored, sums, size, reason).await {
                     place.fill(bytes);
                 }
             });
@@ -174,6 +181,15 @@ impl Fs {
     fn fetch_sizes(&self) -> Sizes {
         Sizes::for_cache(self.byte_cache.total_bytes)
     }
+}
+
+/// What [`Fs::keep_written`] is to have of `pieces`, which are in order: a record, or else a last block that `size` leaves open.
+pub(super) fn worth_keeping(pieces: &[Piece], size: u64) -> Vec<(u64, Bytes)> {
+    if pieces.iter().map(|piece| piece.data.len()).sum::<usize>() <= RECORD_BYTES_MAX {
+        return pieces.iter().map(|piece| (piece.mapping.index, piece.data.clone())).collect();
+    }
+    let last = pieces.last().filter(|piece| piece.mapping.end() * BLOCK > size);
+    Vec::from_iter(last.map(|it| (it.mapping.end() - 1, it.data.slice(it.data.len() - BLOCK as usize..))))
 }
 
 /// Whether the file's bytes are just what its blocks hold. A commit that ends this drops what is cached.

@@ -11,6 +11,7 @@ use allmend_env::{Bug, failpoint, planted};
 use allmend_format::FileId;
 use allmend_locks::Pin;
 
+use super::chase::Chase;
 use super::read_ahead::Stream;
 use crate::inode::Shared;
 use crate::silent::restart_if_void;
@@ -51,6 +52,7 @@ pub struct Handle {
     /// The inode's count of them when it was opened.
     losses_at_open: u32,
     pub(super) stream: Arc<Stream>,
+    pub(super) chase: Chase,
     /// Set once an advisory lock has been taken through this handle.
     pub(crate) locking: OnceCell<Box<dyn AdvisoryLocks>>,
 }
@@ -97,6 +99,7 @@ impl Fs {
             failures_seen: Cell::new(0),
             losses_seen: Cell::new(0),
             stream: Arc::default(),
+            chase: Chase::default(),
             locking: OnceCell::new(),
         };
         Ok((locked.map_or_else(unpinned, |locked| self.handle(&locked)), attr))
@@ -293,6 +296,7 @@ impl Fs {
             losses_at_open: locked.losses(),
             losses_seen,
             stream: Arc::default(),
+            chase: Chase::default(),
             locking: OnceCell::new(),
         }
     }

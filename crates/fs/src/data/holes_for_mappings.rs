@@ -25,7 +25,8 @@ impl Fs {
         if quotas.is_empty() || bytes.is_empty() || is_inline {
             return Ok(());
         }
-        let (holes, _) = self.cost_of(locked, &Tree::of(self, locked), blocks_of(bytes)).await?;
+        let (holes, ..) =
+            self.cost_of(locked, &Tree::of(self, locked), blocks_of(bytes), &self.pledge()).await?;
         self.quotas.hand_out_holes(&quotas, locked.id, holes, is_for_writer)
     }
 

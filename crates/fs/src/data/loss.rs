@@ -21,14 +21,22 @@ impl Fs {
             return self.met_fence.set(true);
         }
         let space = Reservation::empty(&self.pool);
-        let mut edit = Edit::new(self, locked, &space).owed();
-        edit.fields().losses = locked.fields().losses.get().wrapping_add(1).into();
-        // Some of an overwrite may have landed, so no node may keep its old pages. Not so if the file's flags forbade it.
-        if !matches!(error, Error::NotPermitted) {
-            edit.touch(now());
-        }
-        // Only a journal that has failed refuses this, and then the lock waits for the replay.
-        if self.commit([edit]).await.is_err() {
+        let record = async |moves_times: bool| {
+            let mut edit = Edit::new(self, locked, &space).owed();
+            edit.fields().losses = locked.fields().losses.get().wrapping_add(1).into();
+            // Some of an overwrite may have landed, so no node may keep its old pages. Not so if the file's flags forbade it.
+            if !matches!(error, Error::NotPermitted) {
+                edit.touch(now());
+            }
+            if !moves_times {
+                (edit.fields().modified, edit.fields().changed) =
+                    (locked.fields().modified, locked.fields().changed);
+            }
+            self.commit([edit]).await
+        };
+        // New times may take a copy for a snapshot. Otherwise only a journal that has failed refuses this, and then the lock
+        // waits for the replay.
+        if record(true).await.is_err() && record(false).await.is_err() {
             self.met_fence.set(true);
         }
     }

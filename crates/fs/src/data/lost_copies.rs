@@ -3,9 +3,10 @@
 //! A kernel can copy into a page after that has been dropped, and so after the file's lock has gone. Only its own node
 //! can notice that. Such a node has pinned the file's [`Lock::Presence`] since before it filled the page.
 
-use allmend_format::{FileId, Protocols};
+use allmend_format::FileId;
 use futures::future::try_join_all;
 
+use crate::volume::NoAnswer;
 use crate::{Error, Fs, Lock, Result, peers};
 
 impl Fs {
@@ -19,9 +20,12 @@ impl Fs {
         }
         let nodes = self.locks.holders(Lock::Presence(file.block()).key()).await?;
         let ask = async |node| {
-            let answer = self.ask_since(Protocols::LOST_COPIES, node, peers::LOST_COPIES, &file);
-            let answer = self.unless_unrecoverable(node, answer).await?;
-            if self.make_sure(node, answer).await? == Some(false) { Err(Error::Unanswered) } else { Ok(()) }
+            let answer = self.ask(node, peers::LOST_COPIES, &file);
+            match self.unless_unrecoverable(node, answer).await? {
+                // Release 0.2.0 notices no such loss, so it has none to record.
+                Ok(true) | Err(NoAnswer::Gone | NoAnswer::TooOld) => Ok(()),
+                Ok(false) | Err(NoAnswer::Unserved | NoAnswer::Unreadable) => Err(Error::Unanswered),
+            }
         };
         tokio::select! {
             biased;

@@ -12,14 +12,14 @@ use std::time::Duration;
 
 use allmend_cluster::Channel;
 use allmend_env::{failpoint, reached, sleep};
-use allmend_format::{FileId, NodeId, Protocols};
+use allmend_format::{FileId, NodeId};
 use allmend_locks::{Guard, Mode};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::data::{Consulted, Question, joined};
+use crate::data::{Consulted, Inquiry, joined};
 use crate::inode::Shared;
-use crate::{Error, Fs, Lock, Result, peers};
+use crate::{Error, Fs, Lock, Result};
 
 /// How often a question is put, or worked on, before the lock is left to settle it.
 const TRIES_MAX: u32 = 8;
@@ -40,8 +40,8 @@ pub(crate) struct Read {
     pub length: usize,
 }
 
-impl Question for Read {
-    const CHANNEL: Channel = peers::READ;
+impl Inquiry for Read {
+    const CHANNEL: Channel = Channel::Read;
     type Answer = Bytes;
 
     async fn answer(&self, fs: &Fs, file: &Shared) -> Result<Bytes> {
@@ -59,7 +59,7 @@ impl Question for Read {
 
 impl Fs {
     /// Locks `file` to read it, unless it has a mapper that answers `question` instead.
-    pub(crate) async fn consult_mapper<Q: Question>(
+    pub(crate) async fn consult_mapper<Q: Inquiry>(
         &self,
         file: FileId,
         question: &Q,
@@ -70,7 +70,7 @@ impl Fs {
         }
     }
 
-    async fn lock_or_ask<Q: Question>(&self, file: FileId, question: &Q) -> Result<Consulted<Q::Answer>> {
+    async fn lock_or_ask<Q: Inquiry>(&self, file: FileId, question: &Q) -> Result<Consulted<Q::Answer>> {
         for _ in 0..TRIES_MAX {
             let mapper = match self.lock_or_mapper(file).await? {
                 Ok(guard) => return self.shared_with(file, guard).await.map(Consulted::Here),
@@ -79,7 +79,6 @@ impl Fs {
             let is_overtaken = self.unanswered.add(file);
             let answer = tokio::select! {
                 biased;
-                () = self.proves_older(mapper, Protocols::MAPPERS) => None,
                 answer = self.ask_owner(mapper, file, question) => answer,
                 outcome = self.outlast_mapper(file, mapper) => outcome.map(|()| None)?,
                 () = sleep(ANSWER_MAX) => None,
@@ -109,11 +108,7 @@ impl Fs {
     }
 
     /// `None` unless this node is the mapper of `file`, and after an error, which the asker then meets for itself.
-    pub(crate) async fn answer_as_mapper<Q: Question>(
-        &self,
-        file: FileId,
-        question: &Q,
-    ) -> Option<Q::Answer> {
+    pub(crate) async fn answer_as_mapper<Q: Inquiry>(&self, file: FileId, question: &Q) -> Option<Q::Answer> {
         let _turn = self.background_turn()?;
         let locked = self.with_stores(file, question.shows_stores_to()).await?;
         let (answer, last_change) = (question.answer(self, &locked).await.ok()?, locked.last_change.get());

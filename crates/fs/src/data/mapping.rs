@@ -4,6 +4,7 @@ use std::ops::{ControlFlow, Range};
 
 use allmend_format::inode::{FileKind, Flag};
 use allmend_format::item::{CONTENT, Mapping, RECEIPTS, XATTR_PLACE_KEYS, XATTRS};
+use allmend_format::snapshot::Epoch;
 use allmend_format::{BlockAddr, Damage, Extent};
 
 use super::BLOCK;
@@ -59,9 +60,10 @@ impl Tree<'_> {
 impl<'a> Edit<'a> {
     /// Maps blocks that are a hole, joining them to the mapping before if they continue it.
     pub async fn map(&mut self, mut mapping: Mapping) -> Result<()> {
+        mapping.born = if mapping.written { self.tree.cache.epoch() } else { Epoch::default() };
         if let Some(before) = self.tree.next_mapping(mapping.index.saturating_sub(1)).await?
-            && (before.end(), before.extent.end(), before.written)
-                == (mapping.index, mapping.extent.start, mapping.written)
+            && (before.end(), before.extent.end(), before.written, before.born)
+                == (mapping.index, mapping.extent.start, mapping.written, mapping.born)
         {
             self.remove(before.key()).await?;
             mapping =
@@ -92,7 +94,7 @@ impl<'a> Edit<'a> {
     pub async fn free_blocks(&mut self, blocks: Range<u64>) -> Result<bool> {
         while !self.is_full() {
             match self.unmap_next(blocks.clone()).await? {
-                Some(cut) => self.free(cut.extent),
+                Some(cut) => self.free(cut),
                 None => return Box::pin(self.drop_sums(blocks)).await,
             }
         }
@@ -130,7 +132,7 @@ impl<'a> Edit<'a> {
             Err(Error::NoSpace) => {
                 *self = Self::new(self.tree.cache, locked, self.space);
                 if let Some(cut) = self.unmap_next(past_size).await? {
-                    self.free(cut.extent);
+                    self.free(cut);
                 }
             }
             Err(error) => return Err(error),

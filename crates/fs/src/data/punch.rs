@@ -1,4 +1,4 @@
-//! Punching holes, and zeroing ranges. A zeroed range is a hole that keeps its blocks, as space set aside.
+//! Punching holes.
 //!
 //! A hole takes effect in one transaction, so a crash or an interrupt leaves all of it or none. But it may have more extents
 //! than that can free, and the blocks at its edges are zeroed in place. So the inode records it as *unfinished*. Readers
@@ -7,8 +7,10 @@
 //!
 //! A hole that cannot be finished would stop every write to its file. So none is recorded before the disk has taken a write
 //! to its edges, and a truncate that cuts off all of a hole drops the record instead of finishing it. An edge that
-//! goes bad later is moved to another block (see `relocate`), which is the one case that takes space. If that cannot be
+//! goes bad later is moved to another block (see `relocate`), which takes space. So is one that a snapshot has. If that cannot be
 //! done, a write that lies wholly past the hole goes on beside the record.
+//!
+//! A volume may also have an unfinished hole that keeps its blocks, which an earlier release made for `FALLOC_FL_ZERO_RANGE`.
 
 use std::ops::{ControlFlow, Range};
 
@@ -18,11 +20,15 @@ use allmend_format::item::Mapping;
 use bytes::Bytes;
 
 use super::BLOCK;
+use crate::blocks::Writable;
 use crate::inode::tree::Tree;
 use crate::inode::txn::{Edit, Fate};
-use crate::inode::{Exclusive, now};
+use crate::inode::{Exclusive, Pledge, now};
 use crate::space::Reservation;
-use crate::{Error, Fs, Result};
+use crate::{Error, Fs, Renamed, Result};
+
+/// A block, and what it reads as.
+type Edge = (Mapping, Bytes);
 
 impl Fs {
     /// Makes a hole of `bytes`, which may be left unfinished.
@@ -47,46 +53,8 @@ impl Fs {
             return self.write_back(locked).await;
         }
         self.regain_spare(locked, space).await?;
-        self.begin_hole(Edit::new(self, locked, space), locked, bytes, false).await
-    }
-
-    /// The same for `bytes` that have blocks and keep them. The file grows to `size`, if it is shorter.
-    pub(super) async fn zero(
-        &self,
-        locked: &Exclusive,
-        bytes: Range<u64>,
-        size: u64,
-        space: &Reservation,
-    ) -> Result<()> {
-        let (old_size, inner) = (locked.size(), inner_blocks(&bytes));
+        // One transaction has as much of the hole as fits, and a record of the rest.
         let mut edit = Edit::new(self, locked, space);
-        // A write to one of these blocks brings zeros for the rest of it, which a crash must not leave among the old bytes.
-        edit.precedes_data = true;
-        if !inner.is_empty() {
-            // These two may have to be cut, which takes space.
-            for index in [inner.start, inner.end - 1] {
-                if let Some(mapping) = edit.tree.next_mapping(index).await? {
-                    edit.unwrite(mapping, inner.clone()).await?;
-                }
-            }
-        }
-        if size > old_size {
-            // What lies past the size in the last block is undefined.
-            self.store_as_read(locked, (old_size % BLOCK != 0).then_some(old_size / BLOCK)).await?;
-            edit.fields().size = size.into();
-            edit.fields().set(Flag::Sparse, true);
-        }
-        self.begin_hole(edit, locked, bytes, true).await
-    }
-
-    /// Commits `edit`, with as much of the hole as fits and a record of the rest.
-    async fn begin_hole(
-        &self,
-        mut edit: Edit<'_>,
-        locked: &Exclusive,
-        bytes: Range<u64>,
-        keeps_blocks: bool,
-    ) -> Result<()> {
         let mut has_edge = false;
         for edge in edges(&bytes) {
             if self.has_data(locked, edge.clone()).await? {
@@ -94,16 +62,17 @@ impl Fs {
                 has_edge = true;
             }
         }
-        let is_cleared = edit.clear_blocks(inner_blocks(&bytes), keeps_blocks).await?;
+        let is_cleared = edit.clear_blocks(inner_blocks(&bytes), false).await?;
         let is_unfinished = has_edge || !is_cleared;
         if is_unfinished {
             self.expect_writable_edges(locked, &bytes).await?;
         }
         edit.touch(now());
+        edit.decide(Renamed::only(locked.id));
         let fields = edit.fields();
         if is_unfinished {
-            let (start, end, keeps_blocks) = (bytes.start.into(), bytes.end.into(), keeps_blocks.into());
-            fields.hole = Hole { start, end, content_version: fields.content_version, keeps_blocks };
+            let (start, end) = (bytes.start.into(), bytes.end.into());
+            fields.hole = Hole { start, end, content_version: fields.content_version, keeps_blocks: 0 };
             edit.fate = Fate::Listed;
         }
         self.commit([edit]).await.map(drop)
@@ -119,10 +88,14 @@ impl Fs {
         if !edit.clear_blocks(inner_blocks(&bytes), locked.fields().hole.keeps_blocks != 0).await? {
             return Ok(());
         }
-        let blocks = || edges(&bytes).map(|edge| edge.start / BLOCK);
-        match self.store_as_read(locked, blocks()).await {
+        let pledge = self.pledge();
+        let (frozen, own) = self.read_edges(locked, &bytes, &pledge).await?;
+        if !frozen.is_empty() && edit.is_full() {
+            return Ok(());
+        }
+        match self.store_as_read(locked, &own, &pledge).await {
             Err(Error::Disk(Medium(_))) if self.can_relocate() => {
-                if let Some((bad, data)) = self.store_until_refused(locked, blocks()).await? {
+                if let Some((bad, data)) = self.store_until_refused(locked, own, &pledge).await? {
                     return if edit.is_full() {
                         Ok(())
                     } else {
@@ -131,7 +104,11 @@ impl Fs {
                 }
             }
             stored => {
-                for (block, data) in stored? {
+                stored?;
+                for (block, data) in &frozen {
+                    Box::pin(self.move_block(edit, locked, *block, data.clone())).await?;
+                }
+                for (block, data) in own.into_iter().chain(frozen) {
                     edit.forget_sum(block.index).await?;
                     edit.add_sums(&self.start_summing(block.index, &data).await).await?;
                 }
@@ -147,10 +124,12 @@ impl Fs {
     /// Fails if the disk will not write the blocks at the edges of `bytes`. They are written with what they hold, so
     /// even a write that fails changes nothing.
     async fn expect_writable_edges(&self, locked: &Exclusive, bytes: &Range<u64>) -> Result<()> {
-        match self.store_as_read(locked, edges(bytes).map(|edge| edge.start / BLOCK)).await {
+        let pledge = self.pledge();
+        let (_, own) = self.read_edges(locked, bytes, &pledge).await?;
+        match self.store_as_read(locked, &own, &pledge).await {
             // That passes, and the hole may be what makes room.
             Err(Error::Disk(NoSpace)) => Ok(()),
-            stored => stored.map(drop),
+            stored => stored,
         }
     }
 
@@ -158,54 +137,66 @@ impl Fs {
         Ok(!bytes.is_empty() && self.read_stored(locked, bytes).await?.iter().any(|byte| *byte != 0))
     }
 
-    /// Overwrites those of the `blocks` that are written with what they read as, and so stores the zeros that stand in
-    /// for some of their bytes. Returns them with that.
-    async fn store_as_read(
-        &self,
-        locked: &Exclusive,
-        blocks: impl IntoIterator<Item = u64>,
-    ) -> Result<Vec<(Mapping, Bytes)>> {
-        let read = self.read_written(locked, blocks).await?;
-        let writes =
-            Vec::from_iter(read.iter().map(|(block, data)| (block.extent.start.offset(), data.clone())));
-        if writes.is_empty() {
-            return Ok(read);
+    /// Overwrites `blocks` with what they read as, and so stores the zeros that stand in for some of their bytes.
+    async fn store_as_read(&self, locked: &Exclusive, blocks: &[Edge], pledge: &Pledge) -> Result<()> {
+        if blocks.is_empty() {
+            return Ok(());
         }
+        let write = |(block, data): &Edge| (Writable::in_place(locked, *block, pledge), data.clone());
         // Otherwise a crash could leave the zeros and take back their cause.
         self.journal.durable(locked.last_change.get()).await?;
-        self.write_data(locked, &writes, None).await.map(|()| read)
+        self.store.write(locked, &Vec::from_iter(blocks.iter().map(write)), None).await
     }
 
-    /// Like [`Fs::store_as_read`], one block at a time. Returns the first that the disk refuses, and what it reads as.
+    /// Like [`Fs::store_as_read`], one block at a time. Returns the first that the disk refuses.
     async fn store_until_refused(
         &self,
         locked: &Exclusive,
-        blocks: impl IntoIterator<Item = u64>,
-    ) -> Result<Option<(Mapping, Bytes)>> {
-        self.journal.durable(locked.last_change.get()).await?;
-        for (block, data) in self.read_written(locked, blocks).await? {
-            match self.write_data(locked, &[(block.extent.start.offset(), data.clone())], None).await {
-                Err(Error::Disk(Medium(_))) => return Ok(Some((block, data))),
+        blocks: Vec<Edge>,
+        pledge: &Pledge,
+    ) -> Result<Option<Edge>> {
+        for edge in blocks {
+            match self.store_as_read(locked, std::slice::from_ref(&edge), pledge).await {
+                Err(Error::Disk(Medium(_))) => return Ok(Some(edge)),
                 written => written?,
             }
         }
         Ok(None)
     }
 
-    /// Those of the `blocks` that are written, each with what it reads as.
-    async fn read_written(
+    /// The written blocks at the edges of `bytes`: those that a snapshot has, and the others.
+    async fn read_edges(
         &self,
         locked: &Exclusive,
-        blocks: impl IntoIterator<Item = u64>,
-    ) -> Result<Vec<(Mapping, Bytes)>> {
+        bytes: &Range<u64>,
+        pledge: &Pledge,
+    ) -> Result<(Vec<Edge>, Vec<Edge>)> {
         let mut found = Vec::new();
-        for index in blocks {
+        for index in edges(bytes).map(|edge| edge.start / BLOCK) {
             let mapping = Tree::of(self, locked).mappings(index..index + 1).await?.pop();
             if let Some(mapping) = mapping.filter(|mapping| mapping.written) {
                 found.push((mapping, self.read_stored(locked, index * BLOCK..(index + 1) * BLOCK).await?));
             }
         }
-        Ok(found)
+        Ok(found.into_iter().partition(|(mapping, _)| pledge.freezes(*mapping)))
+    }
+
+    /// Writes `data` to a new block, which takes the place of the `old` one.
+    async fn move_block(
+        &self,
+        edit: &mut Edit<'_>,
+        locked: &Exclusive,
+        old: Mapping,
+        data: Bytes,
+    ) -> Result<()> {
+        self.expect_room_on_disk()?;
+        let claim = edit.space.claim_run(1, None)?;
+        self.write_new(locked, &claim, data).await?;
+        edit.unmap_next(old.index..old.end()).await?;
+        edit.free(old);
+        edit.map(Mapping { extent: claim.extent(), ..old }).await?;
+        edit.take(claim);
+        Ok(())
     }
 }
 

@@ -9,7 +9,7 @@ use crate::inode::{Inode, Shared};
 use crate::{Fs, Result};
 
 /// Something to read from a directory or a mapped file, on whichever node has its lock.
-pub(crate) trait Question: Serialize {
+pub(crate) trait Inquiry: Serialize {
     const CHANNEL: Channel;
     type Answer: Serialize + DeserializeOwned;
 

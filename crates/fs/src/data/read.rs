@@ -15,7 +15,7 @@ use super::{BLOCK, Read, blocks_of, overlay};
 use crate::data::Consulted;
 use crate::inode::Shared;
 use crate::inode::tree::Tree;
-use crate::silent::restart_if_void;
+use crate::silent::{IfSilent, restart_if_void};
 use crate::{Error, Fs, Handle, Result, Seek};
 
 /// The pieces of a read as one.
@@ -34,10 +34,18 @@ impl Fs {
     #[allmend_env::boxed]
     pub async fn read_pieces(&self, handle: &Handle, offset: u64, length: usize) -> Result<Vec<Bytes>> {
         failpoint("fs.read.begin").await;
-        restart_if_void(async || match self.consult_mapper(handle.file(), &Read { offset, length }).await? {
-            Consulted::Here(locked) => self.read_locked(&locked, offset, length, Some(&handle.stream)).await,
-            Consulted::There(bytes) if bytes.len() <= length => Ok(vec![bytes]),
-            Consulted::There(_) => Err(Error::Invalid),
+        restart_if_void(async || {
+            let locked = match self.resume_chase(handle) {
+                Some(locked) => locked,
+                None => match self.consult_mapper(handle.file(), &Read { offset, length }).await? {
+                    Consulted::Here(locked) => locked,
+                    Consulted::There(bytes) if bytes.len() <= length => return Ok(vec![bytes]),
+                    Consulted::There(_) => return Err(Error::Invalid),
+                },
+            };
+            let pieces = self.read_locked(&locked, offset, length, Some(&handle.stream)).await?;
+            handle.chase.end_read(locked, offset, length);
+            Ok(pieces)
         })
         .await
     }
@@ -65,13 +73,17 @@ impl Fs {
             Ok((joined(self.read_locked(locked, offset, length, stream).await?), locked.size()))
         };
         if !to_modify {
-            return restart_if_void(async || read(&self.shared(handle.file()).await?).await).await;
+            return restart_if_void(async || {
+                let locked = self.shared_for(handle).await?;
+                read(&locked).await.inspect(|_| handle.chase.end_read(locked, offset, length))
+            })
+            .await;
         }
         // See `lost_copies`.
         Box::pin(self.register_if_writing(handle.file())).await;
         let mut announced = 0;
         loop {
-            let locked = self.exclusive_contents(handle.file()).await?;
+            let locked = self.exclusive_contents(handle.file(), IfSilent::Wait).await?;
             let growth = Growth::prepare(self, &locked, locked.size()).await?;
             if growth.is_empty() || locked.size() <= announced {
                 let bytes = offset..offset.saturating_add(length as u64);
@@ -119,7 +131,7 @@ impl Fs {
             allmend_env::reached("a read went to the disk for what had been written behind");
             landed.push((
                 mapping.index,
-                Box::pin(self.read_sound_blocks(locked, mapping, &sums, u64::MAX)).await?,
+                Box::pin(self.read_sound_blocks(locked, mapping, &sums, u64::MAX)).await?.into_bytes(),
             ));
         }
         let buffer = locked.buffer.borrow();
@@ -174,10 +186,14 @@ impl Fs {
     }
 
     async fn seek_once(&self, handle: &Handle, seek: Seek, offset: u64) -> Result<u64> {
-        let locked = self.shared_without_buffer(handle.file()).await?;
+        self.seek_locked(&self.shared_without_buffer(handle.file()).await?, seek, offset).await
+    }
+
+    /// [`Fs::seek`] in a file that has no buffer.
+    pub(crate) async fn seek_locked(&self, locked: &Shared, seek: Seek, offset: u64) -> Result<u64> {
         locked.expect_regular()?;
         let size = locked.size();
-        let (tree, mut block) = (Tree::of(self, &locked), offset / BLOCK);
+        let (tree, mut block) = (Tree::of(self, locked), offset / BLOCK);
         let found = match seek {
             _ if offset >= size => None,
             Seek::Data if !locked.fields().has(Flag::Sparse) => Some(offset),
@@ -205,7 +221,7 @@ impl Fs {
     }
 
     /// `bytes` of the file as of its last transaction, with zeros in holes and past its size.
-    pub(super) async fn read_stored(&self, locked: &Shared, bytes: Range<u64>) -> Result<Bytes> {
+    pub(crate) async fn read_stored(&self, locked: &Shared, bytes: Range<u64>) -> Result<Bytes> {
         let tree = Tree::of(self, locked);
         let stored = bytes.start..bytes.end.min(locked.fields().size.get());
         let pieces = if stored.is_empty() {
@@ -224,7 +240,7 @@ impl Fs {
             }
             let read = async |mapping: Mapping| {
                 let data = self.read_sound_blocks(locked, mapping, &sums, locked.fields().size.get()).await;
-                data.map(|data| (mapping.index * BLOCK, data))
+                data.map(|data| (mapping.index * BLOCK, data.into_bytes()))
             };
             let pieces = try_join_all(written.map(read)).await?;
             self.expect_not_void(locked.id)?;

@@ -7,12 +7,10 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::BLOCK;
+use crate::inode::RUN_BYTES_MAX;
 
 /// A disk takes about as long to send this much as to find it.
 const TILE_BYTES_MAX: u64 = 64 << 10;
-
-/// The most for one command.
-pub(super) const RUN_BYTES_MAX: u64 = 1 << 20;
 
 /// Twice what a link of 4 GiB/s carries while a command takes a millisecond.
 const AHEAD_RUNS_MAX: u64 = 8;

@@ -31,7 +31,7 @@ impl Fs {
         self.expect_room_on_disk()?;
         let claim = edit.space.claim_run(1, None)?;
         let new = claim.extent();
-        let retired = match self.write_new(locked, new, data).await {
+        let retired = match self.write_new(locked, &claim, data).await {
             Ok(()) => {
                 edit.unmap_next(bad.index..bad.end()).await?;
                 edit.map(Mapping { extent: new, ..bad }).await?;

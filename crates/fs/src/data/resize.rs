@@ -13,7 +13,7 @@ use super::{BLOCK, blocks_of};
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
-use crate::{Allocate, Caller, Error, Fs, Growth, Handle, Result, Root, interrupt};
+use crate::{Allocate, Caller, Error, Fs, Growth, Handle, Renamed, Result, Root, intent, interrupt};
 
 /// The most that one step of a preallocation asks for, so that a pool need not hold all of it.
 const STEP_BLOCKS: u64 = 32 * 1024;
@@ -43,14 +43,14 @@ impl Fs {
         caller: &dyn Caller,
     ) -> Result<()> {
         let end = offset.checked_add(length).filter(|end| *end <= SIZE_MAX).ok_or(Error::TooLarge)?;
-        if allocate != Allocate::Punch && length / BLOCK > self.superblock.space_blocks() {
+        if intent::inherited().is_some() {
+            return Ok(());
+        } else if allocate != Allocate::Punch && length / BLOCK > self.superblock.space_blocks() {
             return Err(Error::NoSpace);
         }
-        let grows =
-            matches!(allocate, Allocate::Reserve { keep_size: false } | Allocate::Zero { keep_size: false });
+        let grows = allocate == Allocate::Reserve { keep_size: false };
         let new_size = if grows { end } else { 0 };
         let (mut from, mut growth, has_hole) = (Some(offset), Growth::default(), Cell::new(false));
-        let mut steps = 0;
         while let Some(start) = from {
             let step = async |space: &Reservation| {
                 let locked = self.growable(handle.file(), space).await?;
@@ -67,25 +67,16 @@ impl Fs {
                     Allocate::Reserve { keep_size } => {
                         return Ok((self.reserve_step(&locked, start..end, keep_size, space).await?, growth));
                     }
-                    Allocate::Zero { .. } => match self.reserve_step(&locked, start..end, true, space).await?
-                    {
-                        None => self.zero(&locked, offset..end, new_size, space).await?,
-                        next => return Ok((next, growth)),
-                    },
                     Allocate::Punch => self.punch(&locked, offset..end, space).await?,
                 }
                 has_hole.set(true);
                 Ok((locked.fields().unfinished_hole().map(|_| start), growth))
             };
-            if allocate != Allocate::Punch && !has_hole.get() {
+            if allocate != Allocate::Punch {
                 self.stock_runs_for(end).await?;
             }
             let is_first = start == offset && !has_hole.get();
             let stepped = async {
-                if crate::deed::must_commit_after(steps) {
-                    self.commit_all().await?;
-                }
-                steps += 1;
                 if !is_first {
                     interrupt::between_steps().await?;
                 }
@@ -129,6 +120,7 @@ impl Fs {
             edit.trim().await?;
         }
         edit.touch(now());
+        edit.decide(Renamed::only(locked.id));
         finish(&mut edit).await?;
         failpoint("fs.truncate.before_commit").await;
         edit.precedes_data = size < old_size && size > 0;
@@ -180,7 +172,7 @@ impl Fs {
             && !edit.is_full()
         {
             let claim = space.claim_run(blocks, goal)?;
-            let mapping = Mapping { index, extent: claim.extent(), written: false };
+            let mapping = Mapping::new(index, claim.extent(), false);
             edit.take(claim);
             edit.map(mapping).await?;
             (index, goal) = (mapping.end(), Some(mapping.extent.end()));
@@ -202,8 +194,8 @@ impl Fs {
             self.expect_room_on_disk()?;
             let claim = space.claim_run(1, None)?;
             let data = self.read_stored(locked, 0..BLOCK).await?;
-            self.write_new(locked, claim.extent(), data.clone()).await?;
-            edit.map(Mapping { index: 0, extent: claim.extent(), written: true }).await?;
+            self.write_new(locked, &claim, data.clone()).await?;
+            edit.map(Mapping::new(0, claim.extent(), true)).await?;
             edit.take(claim);
             edit.add_sums(&self.start_summing(0, &data).await).await?;
         }

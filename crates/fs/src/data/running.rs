@@ -13,13 +13,14 @@
 use std::time::Duration;
 
 use allmend_env::{now, sleep};
+use allmend_format::FileId;
 use allmend_format::inode::Flag;
-use allmend_format::{FileId, Protocols};
 use allmend_locks::Mode;
 use futures::future::{join_all, try_join_all};
 
 use crate::inode::txn::Edit;
-use crate::inode::{Exclusive, Inode, Shared};
+use crate::inode::{Exclusive, Inode, Shared, is_program, may_be_running};
+use crate::volume::unless_gone;
 use crate::{Attr, Error, FileKind, Fs, Lock, Presence, Result, peers};
 
 /// A `close` does not wait for its `RELEASE`, which the kernel may hold back behind a read-ahead.
@@ -28,11 +29,11 @@ const CLOSING_POLL: Duration = Duration::from_millis(5);
 
 impl Inode {
     pub(crate) fn is_program(&self) -> bool {
-        self.kind() == FileKind::Regular && self.fields().mode.get() & 0o111 != 0
+        is_program(&self.fields())
     }
 
     pub(crate) fn may_be_running(&self) -> bool {
-        self.is_program() || self.fields().has(Flag::WasProgram)
+        may_be_running(&self.fields())
     }
 }
 
@@ -58,7 +59,7 @@ impl Fs {
         // A silent node keeps the lock here for seconds, and with it the buffer. A loss is told to the file's writers.
         _ = Box::pin(self.write_back(file)).await;
         let nodes = self.locks.pinners(file.guard()).await?;
-        let runs = |node| self.ask_for_sure(node, peers::RUNS, &file.id);
+        let runs = async |node| unless_gone(self.ask(node, peers::RUNS, &file.id).await);
         let answers = try_join_all(nodes.into_iter().map(runs));
         tokio::select! {
             biased;
@@ -78,7 +79,7 @@ impl Fs {
         }
         let nodes = self.locks.holders(Lock::Presence(file.id.block()).key()).await?;
         let writes = async |node| {
-            let answer = self.ask_for_sure(node, peers::WRITES, &file.id);
+            let answer = async { unless_gone(self.ask(node, peers::WRITES, &file.id).await) };
             matches!(self.unless_unrecoverable(node, answer).await, Ok(Ok(Some(true)) | Err(_)))
         };
         let answers = tokio::select! {
@@ -97,9 +98,9 @@ impl Fs {
         }
         file.lacks_writers.set(false);
         let nodes = self.other_openers(file).await?;
-        let tell = |node| {
-            let answer = self.ask_since::<()>(Protocols::NEW_PROGRAMS, node, peers::NEW_PROGRAM, &file.id);
-            self.unless_unrecoverable(node, answer)
+        let tell = async |node| {
+            let answer = self.ask(node, peers::NEW_PROGRAM, &file.id);
+            unless_gone(self.unless_unrecoverable(node, answer).await?)
         };
         tokio::select! {
             biased;
@@ -132,7 +133,7 @@ impl Fs {
             let give_up = now() + CLOSING_MAX;
             while let Some(kernel) = fs.kernel_cache().filter(|kernel| kernel.is_being_written(file)) {
                 if now() > give_up {
-                    kernel.closes_heard().await;
+                    kernel.ends_heard(file).await;
                     return kernel.is_being_written(file);
                 }
                 sleep(CLOSING_POLL).await;
@@ -145,7 +146,7 @@ impl Fs {
             let Some(kernel) = fs.kernel_cache().filter(|kernel| kernel.is_running(file)) else {
                 return fs.runs_in_trust(file);
             };
-            kernel.closes_heard().await;
+            kernel.ends_heard(file).await;
             kernel.is_running(file) || fs.runs_in_trust(file)
         });
     }

@@ -22,6 +22,7 @@ use super::sums::MAPPINGS_ROOM_BYTES;
 use super::write::split_blocks;
 use super::write_back::Order;
 use super::{BLOCK, blocks_of};
+use crate::blocks::Writable;
 use crate::inode::tree::Tree;
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, now};
@@ -79,11 +80,14 @@ impl Fs {
         Ok(())
     }
 
-    /// Writes `data` with no reservation. `NoSpace` unless the file has blocks for all of it.
+    /// Writes `data` with no reservation. `NoSpace` unless the file has blocks of its own for all of it.
     pub(super) async fn write_set_aside(&self, locked: &Exclusive, offset: u64, data: &Bytes) -> Result<()> {
         let blocks = blocks_of(offset..offset + data.len() as u64);
         let mapped = Tree::of(self, locked).mappings(blocks.clone()).await?;
-        if mapped.iter().map(|mapping| mapping.extent.blocks).sum::<u64>() < blocks.end - blocks.start {
+        let is_own = |mapping: &&Mapping| !self.pledge().freezes(**mapping);
+        if mapped.iter().filter(is_own).map(|mapping| mapping.extent.blocks).sum::<u64>()
+            < blocks.end - blocks.start
+        {
             return Err(Error::NoSpace);
         }
         allmend_env::reached("a full volume took a write into space set aside");
@@ -132,10 +136,14 @@ impl Fs {
             }
             allmend_env::reached("pieces of space set aside were joined");
             for unwritten in [first, second].into_iter().filter(|mapping| !mapping.written) {
-                self.write_zeros(locked, unwritten.extent).await?;
+                self.write_zeros(locked, unwritten).await?;
             }
+            let born = [first, second]
+                .iter()
+                .filter(|it| it.written)
+                .fold(self.epoch(), |born, it| born.min(it.born));
             let (mut edit, joined) =
-                (Edit::new(self, locked, space), Mapping { extent, written: true, ..first });
+                (Edit::new(self, locked, space), Mapping { extent, written: true, born, ..first });
             edit.rewrite(second.key(), joined.key(), &joined.encode()).await?;
             edit.remove(first.key()).await?;
             return self.commit([edit]).await.map(|_| true);
@@ -143,13 +151,16 @@ impl Fs {
         Ok(false)
     }
 
-    async fn write_zeros(&self, locked: &Exclusive, extent: Extent) -> Result<()> {
+    async fn write_zeros(&self, locked: &Exclusive, mapping: Mapping) -> Result<()> {
+        let extent = mapping.extent;
         let zeros = Bytes::from(vec![0; (ZEROS_BLOCKS.min(extent.blocks) * BLOCK) as usize]);
         for done in (0..extent.blocks).step_by(ZEROS_BLOCKS as usize) {
             interrupt::check()?;
-            let len = ZEROS_BLOCKS.min(extent.blocks - done) * BLOCK;
-            let piece = ((extent.start + done).offset(), zeros.slice(..len as usize));
-            if let Err(error) = self.write_data(locked, &[piece], None).await {
+            let part = Extent { start: extent.start + done, blocks: ZEROS_BLOCKS.min(extent.blocks - done) };
+            let place =
+                Writable::in_place(locked, Mapping::new(mapping.index + done, part, false), &self.pledge());
+            let piece = (place, zeros.slice(..(part.blocks * BLOCK) as usize));
+            if let Err(error) = self.store.write(locked, &[piece], None).await {
                 self.withdraw_if_refused(&error, extent).await;
                 return Err(error);
             }
@@ -179,10 +190,14 @@ impl Fs {
         };
         Tree::of(self, locked).scan_mappings(blocks.start, collect).await?;
         for mapping in unwritten {
-            self.write_zeros(locked, mapping.extent).await?;
+            self.write_zeros(locked, mapping).await?;
             let mut edit = Edit::new(self, locked, space);
-            edit.rewrite(mapping.key(), mapping.key(), &Mapping { written: true, ..mapping }.encode())
-                .await?;
+            edit.rewrite(
+                mapping.key(),
+                mapping.key(),
+                &Mapping { written: true, born: self.epoch(), ..mapping }.encode(),
+            )
+            .await?;
             self.commit([edit]).await?;
         }
         Ok(())

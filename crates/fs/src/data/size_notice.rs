@@ -4,45 +4,64 @@
 //! So a call that extends a file returns only once each of them has raised that size. They are found by their
 //! pins, and need no lock for it.
 //!
-//! The lock may move on while an announcement is on its way. A write by the next holder can then lie past the size
+//! The lock may move on before an announcement has ended (see `unheard`), or with its node's death. A write by the next holder can then lie past the size
 //! that some kernel has, though it extends nothing. So the lock says whether the size has been announced, and a
 //! holder that is not told so announces it with its first write. The write-back of a mapped page does not: its
 //! stores have long been made, and must not wait for a silent node on their way to the disk.
 //!
-//! They are told that it has shrunk too, but only for the sake of an append's offset and of `RLIMIT_FSIZE`. No bytes
-//! depend on that, so it is not waited for long.
+//! They are told that it has shrunk too, for the sake of an append's offset, `FIONREAD` and `RLIMIT_FSIZE`. No bytes
+//! depend on that, so a node that is silent is not waited for long. One that is being upgraded is, until its successor serves.
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{failpoint, pause_for, reached, spawn};
+use allmend_env::{Task, failpoint, reached, spawn, timeout};
 use allmend_format::{FileId, NodeId};
-use futures::FutureExt;
 use futures::future::{join, join_all};
 
 use crate::inode::{Exclusive, Inode, Openers};
+use crate::volume::unless_gone;
 use crate::{Fs, Result, interrupt, peers};
 
-const CATCH_UP_BATCH: usize = 64;
-
+/// How long a truncate waits for a silent node.
 const SHRINKING_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A new size that other nodes have yet to hear of.
 #[derive(Default)]
 #[must_use = "the call may not return before the growth is announced"]
-pub struct Growth(Option<(FileId, u64, Rc<Openers>)>);
+pub struct Growth(Option<(FileId, Telling)>);
+
+enum Telling {
+    Due(News),
+    Begun(Task<Result<()>>),
+}
+
+struct News {
+    size: u64,
+    openers: Rc<Openers>,
+    /// How many of [`Openers::extensions`] that size is sure to cover.
+    extensions: u64,
+}
 
 impl Growth {
     /// To be taken before `file` is extended to `size`, so that nothing has to wait after the change.
     pub(crate) async fn prepare(fs: &Fs, file: &Exclusive, size: u64) -> Result<Self> {
-        if file.openers.borrow().is_none() && size <= file.announced_size() {
+        file.has_grown.update(|has| has || size > file.size());
+        // An overwrite may lie in an extension that is still waiting.
+        let may_wait = || size > 0 && fs.may_have_retained_tail(file.id);
+        if file.openers.borrow().is_none() && size <= file.announced_size() && !may_wait() {
             return Ok(Self::default());
         }
         let openers = fs.openers(file).await?;
         openers.size.update(|reached| reached.min(file.size()));
-        let is_followed =
-            size > openers.size.get() && (!openers.nodes.borrow().is_empty() || fs.is_in_trust(file.id));
-        Ok(Self(is_followed.then_some((file.id, size, openers))))
+        let is_followed = size > openers.size.get()
+            && (!openers.nodes.borrow().is_empty() || fs.is_in_trust(file.id))
+            || may_wait();
+        if size > file.size() && !openers.nodes.borrow().is_empty() {
+            openers.extensions.update(|count| count + 1);
+        }
+        let extensions = if size >= file.size() { openers.extensions.get() } else { 0 };
+        Ok(Self(is_followed.then_some((file.id, Telling::Due(News { size, openers, extensions })))))
     }
 
     /// Whether nobody needs to be told.
@@ -54,15 +73,27 @@ impl Growth {
     /// hold no lock, since those nodes may first have to finish a read.
     #[allmend_env::boxed]
     pub async fn announce(self, fs: &Fs) -> Result<()> {
-        let Some((&(file, ..), fs)) = self.0.as_ref().zip(fs.this.upgrade()) else { return Ok(()) };
-        let teller = fs.clone();
-        fs.await_telling(file, async move { self.tell_openers(&teller).await }).await
+        let Self(Some((file, Telling::Begun(telling)))) = self.begin(fs) else { return Ok(()) };
+        fs.await_telling(file, telling).await
     }
 
-    async fn tell_openers(self, fs: &Fs) -> Result<()> {
-        let Some((file, size, openers)) = self.0 else { return Ok(()) };
+    /// Sends the news ahead, since whoever wants the lock next waits for it (`unheard`). The size must be durable, or a crash would
+    /// leave those kernels with one that the file never got.
+    pub(crate) fn begin(self, fs: &Fs) -> Self {
+        match (self.0, fs.this.upgrade()) {
+            (Some((file, Telling::Due(news))), Some(fs)) => {
+                Self(Some((file, Telling::Begun(spawn(async move { news.tell_openers(&fs, file).await })))))
+            }
+            (growth, _) => Self(growth),
+        }
+    }
+}
+
+impl News {
+    async fn tell_openers(self, fs: &Fs, file: FileId) -> Result<()> {
+        let Self { size, openers, extensions } = self;
         let tell = async |node| {
-            if fs.ask_for_sure(node, peers::EXTENDED, &(file, size)).await? != Some(true) {
+            if unless_gone(fs.ask(node, peers::EXTENDED, &(file, size)).await)? != Some(true) {
                 openers.nodes.borrow_mut().retain(|opener| *opener != node);
             }
             Ok(())
@@ -77,13 +108,19 @@ impl Growth {
             stopped = fs.cluster.stopped() => return Err(stopped.into()),
         }
         openers.size.update(|reached| reached.max(size));
-        Ok(())
+        openers.note_heard(extensions);
+        Box::pin(fs.outlast_retained_tails(file)).await
     }
 }
 
 impl Inode {
     fn announced_size(&self) -> u64 {
         if self.was_announced.get() { self.size() } else { 0 }
+    }
+
+    /// Whether some kernel that has the file open may lack its size, so that nobody may be shown that. See `unheard`.
+    pub(crate) fn is_unheard(&self) -> bool {
+        self.may_be_unheard.get() || self.openers.borrow().as_ref().is_some_and(|it| !it.have_heard())
     }
 
     /// The lock is ceasing to be exclusive, so other nodes can open the file.
@@ -107,6 +144,7 @@ impl Fs {
             outcome = &mut telling => return outcome,
             () = interrupt::hurried() => reached("a killed caller did not wait for a silent opener"),
         }
+        self.catching_up.abandoned.note_killed(file);
         let file = Rc::new(file);
         self.untold.borrow_mut().retain(|it| it.strong_count() > 0);
         self.untold.borrow_mut().push(Rc::downgrade(&file));
@@ -135,7 +173,7 @@ impl Fs {
         Ok(file
             .openers
             .borrow_mut()
-            .insert(Rc::new(Openers { nodes, size: file.announced_size().into() }))
+            .insert(Rc::new(Openers { nodes, size: file.announced_size().into(), ..Openers::default() }))
             .clone())
     }
 
@@ -150,9 +188,12 @@ impl Fs {
 
     /// For a killed caller whose call may have extended `file`, and now be waiting for the disk. This starts to tell every kernel.
     pub fn announce_for_killed(&self, file: FileId) {
+        self.catching_up.abandoned.note_killed(file);
         let Some(inode) = self.inodes.borrow().get(&file).cloned() else { return };
         let (size, openers) = (inode.size(), inode.openers.borrow().clone());
-        let growth = Growth(openers.filter(|it| size > it.size.get()).map(|openers| (file, size, openers)));
+        let openers = openers.filter(|it| size > it.size.get());
+        let growth =
+            Growth(openers.map(|openers| (file, Telling::Due(News { size, openers, extensions: 0 }))));
         let (Some(fs), Some(kernel)) = (self.this.upgrade(), self.kernel_cache()) else { return };
         spawn(async move { join(growth.announce(&fs), kernel.extended(file, size)).await.1 });
     }
@@ -162,7 +203,14 @@ impl Fs {
         if size >= file.size() {
             return Ok(Vec::new());
         }
-        self.other_openers(file).await
+        self.standing_for_kernels(file).await
+    }
+
+    /// The other nodes that may have `file` open, and this one if it keeps it for another's successor.
+    async fn standing_for_kernels(&self, file: &Exclusive) -> Result<Vec<NodeId>> {
+        let mut nodes = self.other_openers(file).await?;
+        nodes.extend(self.is_in_trust(file.id).then(|| self.cluster.me()));
+        Ok(nodes)
     }
 
     /// The other nodes that may have `file` open.
@@ -173,14 +221,62 @@ impl Fs {
     /// The caller must hold no lock, since those nodes will need the file's.
     pub(crate) async fn tell_of_shrinking(&self, nodes: Vec<NodeId>, file: FileId, size: u64) {
         let Some(fs) = self.this.upgrade().filter(|_| !nodes.is_empty()) else { return };
-        let tell = spawn(async move {
-            let news = (file, size);
-            let tell = |node| fs.ask::<()>(node, peers::SHRUNK, &news);
-            join_all(nodes.into_iter().map(tell)).await;
-        });
+        let telling = Rc::new(file);
+        self.shrinking.borrow_mut().retain(|it| it.strong_count() > 0);
+        self.shrinking.borrow_mut().push(Rc::downgrade(&telling));
+        let heard = async move {
+            tokio::select! {
+                biased;
+                outcome = fs.tell_until_all_know(nodes, file, size) => outcome,
+                _ = fs.cluster.stopped() => Ok(()),
+            }
+        };
+        _ = self.await_telling(file, heard).await;
+    }
+
+    /// Whether a truncate of `file` on this node is waiting for other kernels.
+    pub fn is_telling_of_shrinking(&self, file: FileId) -> bool {
+        self.shrinking.borrow().iter().any(|it| it.upgrade().as_deref() == Some(&file))
+    }
+
+    /// A mount may change hands meanwhile. Its trustees have the file pinned before its node leaves, and answer only once its
+    /// successor has. So this starts again if one of the `nodes` has gone, or another has the file.
+    async fn tell_until_all_know(
+        self: &Rc<Self>,
+        mut nodes: Vec<NodeId>,
+        file: FileId,
+        size: u64,
+    ) -> Result<()> {
         // The lock cannot go before mapped pages are written, which the kernel does only once the truncate has returned.
-        if !self.kernel_cache().is_some_and(|kernel| kernel.is_mapped(file)) {
-            _ = self.await_telling(file, pause_for(SHRINKING_PATIENCE, tell).map(Ok)).await;
+        let is_mapped = || self.kernel_cache().is_some_and(|kernel| kernel.is_mapped(file));
+        let is_live = |node| self.cluster.view().standing(node).is_some_and(|it| !it.is_silent());
+        let tell = async |node: NodeId| {
+            let fs = self.clone();
+            let mut answer = spawn(async move {
+                match node == fs.cluster.me() {
+                    true => fs.outlast_trusts_of(file).await,
+                    false => _ = fs.ask(node, peers::SHRUNK, &(file, size)).await,
+                }
+            });
+            while !is_mapped() && timeout(SHRINKING_PATIENCE, &mut answer).await.is_err() && is_live(node) {
+                reached("a truncate waited over a second for a live node");
+                failpoint("fs.shrinking.slow").await;
+            }
+        };
+        let (is_member, mut told) =
+            (|node: &NodeId| self.cluster.view().standing(*node).is_some(), Vec::new());
+        loop {
+            join_all(nodes.iter().copied().map(tell)).await;
+            if is_mapped() {
+                return Ok(());
+            }
+            let has_lost_one = !nodes.iter().all(is_member);
+            told.append(&mut nodes);
+            nodes = self.standing_for_kernels(&self.exclusive(file).await?).await?;
+            nodes.retain(is_member);
+            if !has_lost_one && nodes.iter().all(|node| told.contains(node)) {
+                return Ok(());
+            }
         }
     }
 
@@ -189,51 +285,18 @@ impl Fs {
         self.serve(peers::EXTENDED, async |fs, extender, (file, size): (FileId, u64)| {
             fs.unanswered.overtake(file);
             failpoint("fs.growth.heard").await;
-            if let Some(kernel) = fs.kernel_cache().filter(|_| fs.is_open(file)) {
-                kernel.extended(file, size).await;
-            }
+            fs.raise_here(file, size).await;
             fs.extend_in_trust(extender, file, size).await || fs.is_open(file)
         });
-        self.serve(peers::SHRUNK, async |fs, _, (file, size): (FileId, u64)| {
+        self.serve(peers::SHRUNK, async |fs, cutter, (file, size): (FileId, u64)| {
+            let warning = fs.take_warning(cutter, file);
             fs.unanswered.overtake(file);
             failpoint("fs.shrinking.heard").await;
             if let Some(kernel) = fs.kernel_cache() {
-                kernel.shrunk(file, size).await;
+                kernel.shrunk(fs.clone(), file, size).await;
             }
+            drop(warning);
+            fs.outlast_trusts_of(file).await;
         });
-    }
-
-    /// A node may die between extending a file, or giving it away, and saying so. So whenever one has gone, this looks
-    /// at the open files. It runs for as long as the node does.
-    pub(crate) async fn catch_up_on_extensions(self: Rc<Self>) {
-        let mut views = self.cluster.views();
-        let mut before = views.borrow_and_update().clone();
-        while views.changed().await.is_ok() {
-            let view = views.borrow_and_update().clone();
-            let has_lost_one = before.gone_in(&view).next().is_some();
-            before = view;
-            if has_lost_one {
-                for batch in self.files_in_use().chunks(CATCH_UP_BATCH) {
-                    join_all(batch.iter().map(|file| self.catch_up_on_file(*file))).await;
-                }
-            }
-        }
-    }
-
-    /// The files that are open here, other than directories.
-    pub fn files_in_use(&self) -> Vec<FileId> {
-        self.open_files.borrow().keys().copied().filter(|file| !file.is_directory()).collect()
-    }
-
-    /// Gives the kernel the size and the owner of `file`, in case some news of them has not come.
-    #[allmend_env::boxed]
-    pub async fn catch_up_on_file(&self, file: FileId) {
-        if let Some(kernel) = self.kernel_cache()
-            && let Some(_turn) = self.background_turn()
-            && let Ok(attr) = self.getattr(file).await
-        {
-            kernel.extended(file, attr.size).await;
-            kernel.given_away(attr).await;
-        }
     }
 }

@@ -12,10 +12,12 @@ use bytes::Bytes;
 
 use super::write_back::Order;
 use super::{BLOCK, blocks_of, joined};
-use crate::deed::{self, State, Step};
+use crate::durability::Withheld;
 use crate::inode::tree::Tree;
 use crate::inode::txn::Edit;
-use crate::inode::{Exclusive, now};
+use crate::inode::{Exclusive, Pledge, now};
+use crate::intent::{self, Due, Outcome};
+use crate::silent::IfSilent;
 use crate::space::Reservation;
 use crate::{Caller, Error, Fs, Growth, Handle, Result, Root, WriteAt, interrupt};
 
@@ -48,17 +50,33 @@ impl Fs {
         data: &Bytes,
         caller: &dyn Caller,
     ) -> Result<(u64, Growth)> {
+        if let Some(Outcome::Written { start, end }) = intent::inherited() {
+            return if end - start == data.len() as u64 {
+                Ok((start, Growth::default()))
+            } else {
+                Err(Error::InDoubt)
+            };
+        }
         let size = self.inodes.borrow().get(&handle.file()).map_or(0, |inode| inode.size());
-        let at = deed::earlier_offset().map_or(at, WriteAt::Offset);
+        let unfinished = intent::unfinished_overwrite();
+        let at = unfinished.as_ref().map_or(at, |it| WriteAt::Offset(it.start));
         let is_page = matches!(at, WriteAt::Within(_));
+        let if_silent = match () {
+            () if caller.holds_up_reads() => IfSilent::Fail,
+            () if is_page => IfSilent::WaitUnlessRetained,
+            () => IfSilent::Wait,
+        };
         self.stock_runs_for(size + data.len() as u64).await?;
         let attempt = async |space: &Reservation, is_last: bool| {
-            let locked = match self.growable(handle.file(), space).await {
+            let locked = match self.changeable(handle.file(), u64::MAX, space, if_silent).await {
                 Err(error @ (Error::Disk(_) | Error::BadSum { .. } | Error::NoSpace)) if !is_last => {
-                    Box::pin(self.past_its_hole(handle.file(), at)).await?.ok_or(error)?
+                    Box::pin(self.past_its_hole(handle.file(), at, if_silent)).await?.ok_or(error)?
                 }
                 locked => locked?,
             };
+            if let Some(overwrite) = &unfinished {
+                Box::pin(self.expect_repeatable(&locked, overwrite, data)).await?;
+            }
             let (offset, data) = match at {
                 WriteAt::EndAt(offset) if offset != locked.size() => return Err(Error::Displaced),
                 WriteAt::Offset(offset) | WriteAt::EndAt(offset) => (offset, data.clone()),
@@ -82,8 +100,9 @@ impl Fs {
                 }
             };
             // See `confirm_if_open_elsewhere`. The lock is kept meanwhile, since more of the caller's append may follow.
-            let must_confirm = !is_page && self.is_open_elsewhere(&locked).await?;
-            deed::note_place(offset, data.len());
+            let must_confirm =
+                !is_page && (caller.withholds_write() || self.is_open_elsewhere(&locked).await?);
+            let _withheld = must_confirm.then(|| Withheld::begin(&locked));
             if is_last {
                 Box::pin(self.write_set_aside(&locked, offset, &data)).await?;
                 if must_confirm {
@@ -112,7 +131,7 @@ impl Fs {
                 _ = Box::pin(self.write_back(&locked)).await;
                 self.commit_all().await?;
             }
-            Ok((offset, growth))
+            Ok((offset, growth.begin(self)))
         };
         // The kernel writes a recalled file's pages back one by one, and the next holder waits for them all. So once
         // one has been refused, the rest get what the pool has: a round hears only of what the call's own reservation lacks.
@@ -162,8 +181,19 @@ impl Fs {
 
     /// The same for a caller of [`Fs::resize`]. A hole that the new `size` cuts off is left for that to drop.
     pub(crate) async fn resizable(&self, file: FileId, size: u64, space: &Reservation) -> Result<Exclusive> {
+        self.changeable(file, size, space, IfSilent::Wait).await
+    }
+
+    /// The same for any caller.
+    async fn changeable(
+        &self,
+        file: FileId,
+        size: u64,
+        space: &Reservation,
+        if_silent: IfSilent,
+    ) -> Result<Exclusive> {
         loop {
-            let locked = self.exclusive_contents(file).await?;
+            let locked = self.exclusive_contents(file, if_silent).await?;
             locked.expect_regular()?;
             // The lock may have taken long to come, and a killed job must not write over its successor.
             interrupt::check()?;
@@ -186,8 +216,13 @@ impl Fs {
 
     /// Locks a file whose hole cannot be finished, if a write `at` that place touches no block up to the hole's last.
     /// An extension also rewrites the file's last block, so that must lie past it too.
-    async fn past_its_hole(&self, file: FileId, at: WriteAt) -> Result<Option<Exclusive>> {
-        let locked = self.exclusive_contents(file).await?;
+    async fn past_its_hole(
+        &self,
+        file: FileId,
+        at: WriteAt,
+        if_silent: IfSilent,
+    ) -> Result<Option<Exclusive>> {
+        let locked = self.exclusive_contents(file, if_silent).await?;
         interrupt::check()?;
         let offset = match at {
             WriteAt::Offset(offset) | WriteAt::EndAt(offset) | WriteAt::Within(offset) => offset,
@@ -219,12 +254,16 @@ impl Fs {
             allmend_env::reached("a write touched a block that had been written behind");
             Box::pin(self.write_back(locked)).await?;
         }
+        let mut pledge =
+            locked.buffer.borrow().as_ref().map_or_else(|| self.pledge(), |it| it.pledge.renewed());
         let merged = self.blocks_to_merge(locked, offset..end).await?;
 
         let (tree, mut new_blocks, mut tree_blocks) = (Tree::of(self, locked), 0, 0);
+        let mut moved_blocks = 0;
         let apart = merged.iter().filter(|block| !blocks.contains(block)).map(|block| *block..block + 1);
         for stretch in apart.chain([blocks.clone()]).filter(|stretch| !stretch.is_empty()) {
-            let cost = self.cost_of(locked, &tree, stretch).await?;
+            let cost = self.cost_of(locked, &tree, stretch, &pledge).await?;
+            moved_blocks += cost.2;
             (new_blocks, tree_blocks) = (new_blocks + cost.0, tree_blocks + cost.1);
         }
         // Bytes in the tree are overwritten in place, like any others. The first write that adds to them pays for all.
@@ -236,6 +275,7 @@ impl Fs {
                 false => (new_blocks + unpaid, tree_blocks + (3 + unpaid) * split_blocks(&tree)),
             };
         }
+        let kept_blocks = blocks_for_snapshots(locked, &pledge, &tree, tree_blocks);
         let only_grows_inline =
             data.is_empty() && locked.fields().has(Flag::Inline) && end <= INLINE_BYTES_MAX as u64;
         let label = locked.fields().quota.get().filter(|_| !only_grows_inline);
@@ -244,9 +284,10 @@ impl Fs {
             false => self.quotas.charge(label, Amount::of_blocks(new_blocks))?,
         };
         let mut cover = Cover::Needless;
-        if new_blocks + tree_blocks > 0 {
+        let own_blocks = new_blocks + moved_blocks + tree_blocks;
+        if own_blocks + kept_blocks > 0 {
             self.expect_room_on_disk()?;
-            space.ensure(new_blocks + tree_blocks)?;
+            space.ensure(own_blocks + kept_blocks)?;
             let is_fresh = |block: &u64| locked.buffer.borrow().as_ref().is_none_or(|it| !it.has(*block));
             let fresh = blocks.filter(is_fresh).count() + merged.len();
             cover = self.journal.cover(fresh.max(1) as u64 * BLOCK).await?;
@@ -257,7 +298,7 @@ impl Fs {
             Cover::Needless => (None, true),
             Cover::Refused => return Err(Error::Disk(allmend_device::Error::NoSpace)),
             Cover::TooMuch if has_buffer => {
-                drop(charge);
+                drop((charge, pledge));
                 Box::pin(self.write_back(locked)).await?;
                 return Box::pin(self.stage(locked, offset, data, space, is_stored)).await;
             }
@@ -267,7 +308,9 @@ impl Fs {
         self.change_buffer(locked, |buffer| {
             buffer.new_blocks += new_blocks;
             buffer.charge.absorb(charge);
-            space.transfer(new_blocks + tree_blocks, &buffer.space);
+            space.transfer(own_blocks, &buffer.space);
+            pledge.back_with(kept_blocks, space);
+            buffer.pledge.join(pledge);
             buffer.promise = buffer.promise.take().into_iter().chain(promise).reduce(Promise::join);
         });
         if is_covered { Ok(()) } else { Box::pin(self.write_uncovered(locked)).await }
@@ -302,7 +345,7 @@ impl Fs {
         }
         let (time, size) = (now(), locked.size().max(offset + data.len() as u64));
         // The caller may have been killed, and let go, during those reads.
-        interrupt::act(|| Some(Step::Change(locked, State::new(time, size))))?;
+        interrupt::act()?;
         self.change_buffer(locked, |buffer| {
             old.iter().for_each(|(block, bytes)| buffer.put(block * BLOCK, bytes));
             buffer.adopt(offset, data, self.buffered.stride_blocks.div_ceil(4));
@@ -311,6 +354,11 @@ impl Fs {
                 buffer.overwrites_to = buffer.overwrites_to.max(stored.min(offset + data.len() as u64));
             }
             (buffer.size, buffer.modified) = (size, time);
+            buffer.dues.retain(Due::is_awaited);
+            buffer.dues.extend(Due::of_this_call(Outcome::Written {
+                start: offset,
+                end: offset + data.len() as u64,
+            }));
         });
         Ok(())
     }
@@ -343,13 +391,15 @@ impl Fs {
         Ok(blocks)
     }
 
-    /// What buffering `blocks` adds to the write-back's needs: blocks for data, and at worst for the tree.
+    /// What buffering `blocks` adds to the write-back's needs: blocks for new data, at worst for the tree, and for data
+    /// that has to move.
     pub(super) async fn cost_of(
         &self,
         locked: &Exclusive,
         tree: &Tree<'_>,
         blocks: Range<u64>,
-    ) -> Result<(u64, u64)> {
+        pledge: &Pledge,
+    ) -> Result<(u64, u64, u64)> {
         let mappings = tree.mappings(blocks.clone()).await?;
         // With space set aside past the size, the piece at the old end is mapped by itself (see `write_out`).
         let old_end = blocks_of(0..locked.fields().size.get()).end;
@@ -363,16 +413,36 @@ impl Fs {
         // `before` is how the previous block is mapped, if it is being written too: `Some(None)` for a
         // hole, and otherwise whether its mapping is written. A stretch that crosses from a hole into
         // preallocated space, or back, may cross into another leaf, and so may split that one as well.
-        let mut before = adjoins.then_some(None);
+        let (mut before, mut moved_blocks) = (adjoins.then_some(None), 0);
         for block in blocks.filter(|block| buffer.as_ref().is_none_or(|buffer| !buffer.has(*block))) {
             let mapping = mappings.get(mappings.partition_point(|mapping| mapping.end() <= block));
-            let written = mapping.filter(|mapping| mapping.index <= block).map(|mapping| mapping.written);
+            let mapping = mapping.filter(|mapping| mapping.index <= block);
+            let written = mapping.map(|mapping| mapping.written);
+            if let Some(frozen) = mapping.filter(|mapping| pledge.freezes(**mapping)) {
+                // What is left of the old mapping is a piece of its own.
+                let begins =
+                    block == frozen.index || before != Some(written) || block % MAPPINGS_PER_SPLIT == 0;
+                (moved_blocks, splits) = (moved_blocks + 1, splits + 2 * u64::from(begins));
+            }
             new_blocks += u64::from(written.is_none());
             let continues = before.replace(written) == Some(written);
             splits += u64::from(written != Some(true) && (!continues || block % MAPPINGS_PER_SPLIT == 0));
         }
-        Ok((new_blocks, splits * split_blocks(tree)))
+        Ok((new_blocks, splits * split_blocks(tree), moved_blocks))
     }
+}
+
+/// What a write that may add `tree_blocks` to the tree adds to the copies that its write-back makes for snapshots.
+fn blocks_for_snapshots(locked: &Exclusive, pledge: &Pledge, tree: &Tree<'_>, tree_blocks: u64) -> u64 {
+    /// The inode's copy, and a split of the deadlist.
+    const FIRST_BLOCKS: u64 = 6;
+    if !pledge.concerns(&tree.root) {
+        return 0;
+    }
+    let is_first = locked.buffer.borrow().as_ref().is_none_or(|buffer| buffer.pledge.blocks() == 0);
+    // The ways to its mappings, to their checksums and to their mixes may all be a snapshot's.
+    let levels = u64::from(tree.root.node().level());
+    u64::from(is_first) * FIRST_BLOCKS + 3 * levels * (tree_blocks / split_blocks(tree)).max(is_first.into())
 }
 
 /// The nodes that one insertion can add: one on each level, and two if the root splits.

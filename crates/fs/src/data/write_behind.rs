@@ -12,17 +12,17 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use allmend_env::{self as env, failpoint, reached};
+use allmend_env::{self as env, reached};
 use bytes::Bytes;
 use futures::future::{join_all, ready};
 
 use super::sums::overwritten;
-use super::write_back::place;
+use super::write_back::{place, writes_of};
 use super::{BLOCK, blocks_of};
 use crate::inode::tree::Tree;
-use crate::inode::{Buffer, Early, Exclusive, Piece};
+use crate::inode::{Buffer, Early, Exclusive};
 use crate::space::Reservation;
-use crate::{Error, Fs, Result};
+use crate::{Fs, Result};
 
 /// How many strides a stream may be ahead of the disk. More would only queue before the journal's commits.
 const LEAD_STRIDES: usize = 4;
@@ -69,6 +69,7 @@ impl Fs {
         self.lift_sums(locked, &changed).await?;
         let mut buffer = locked.buffer.borrow_mut();
         let buffer = buffer.as_mut().expect("the file has stayed locked");
+        let noted = self.note_overwrites(locked, &buffer.dues, changed.iter().map(|it| it.0).collect());
         let before = buffer.early.last().filter(|early| early.end.0 == blocks.start);
         let mut goal = before.map(|early| early.end.1).or(stored_goal);
 
@@ -81,10 +82,10 @@ impl Fs {
             goal = claim(extent_end - blocks.start, goal).map(|trial| trial.extent().start);
         }
         let mut pieces = Vec::new();
-        place(self, &buffer.space, blocks.start, data, mapped, goal, &mut pieces)?;
+        place(self, (&buffer.space, &buffer.pledge), blocks.start, data, mapped, goal, &mut pieces)?;
         let new_bytes = pieces.iter().filter(|it| !it.mapping.written).map(|it| it.data.len() as u64).sum();
         let promise = buffer.promise.as_mut().map(|promise| promise.split_off(new_bytes));
-        let writes: Vec<_> = pieces.iter().map(Piece::write).collect();
+        let send = self.store.write_behind(locked, writes_of(locked, &buffer.pledge, &pieces));
         let early = Rc::new(Early::new(pieces, promise));
         if has_room && blocks.end < extent_end {
             let runway = claim(extent_end - blocks.end, Some(early.end.1));
@@ -93,17 +94,10 @@ impl Fs {
         buffer.note_sent(blocks, early.clone());
 
         reached("a stream was written behind");
-        let (fs, shortened) = (self.strong(), locked.shortened.get());
+        let fs = self.strong();
         env::spawn(async move {
-            let send = async {
-                // See `write_data`.
-                if let Some(lsn) = shortened {
-                    fs.journal.durable(lsn).await?;
-                }
-                failpoint("fs.write_behind.before_data").await;
-                fs.write_blocks(&writes, None).await
-            };
-            let sent: Result<(), Error> = send.await;
+            noted.await;
+            let sent = send.await;
             if let Err(error) = &sent {
                 reached("an early write failed");
                 let new: Vec<_> =

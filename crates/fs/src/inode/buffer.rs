@@ -14,7 +14,8 @@ use allmend_format::sums::Sums;
 use allmend_journal::Promise;
 use bytes::Bytes;
 
-use super::Early;
+use super::{Early, Pledge};
+use crate::intent::Due;
 use crate::quota::Charge;
 use crate::space::{Claim, Reservation};
 
@@ -88,11 +89,15 @@ pub(crate) struct Buffer {
     pub charge: Charge,
     /// Enough of a thin disk's storage.
     pub promise: Option<Promise>,
+    /// The epoch by which it decides what may be overwritten in place.
+    pub pledge: Pledge,
     /// The size that the file will have.
     pub size: u64,
     pub modified: Time,
     /// Up to where it changes bytes that the file had. A block past that is at most appended to.
     pub overwrites_to: u64,
+    /// The writes in it that a successor may have to answer.
+    pub dues: Vec<Due>,
     /// How many blocks it holds.
     pub blocks: u64,
     /// How many of them have no place on the disk yet.

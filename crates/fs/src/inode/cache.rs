@@ -11,6 +11,8 @@ use futures::future::LocalBoxFuture;
 use rustc_hash::FxHashMap;
 
 use super::eviction::ByteCache;
+use super::fetch::Fetches;
+use super::history::History;
 use super::unanswered::Unanswered;
 use super::{Exclusive, Inode};
 use crate::space::Allocator;
@@ -26,15 +28,23 @@ pub struct InodeCache {
     /// The cache above this one, which must forget a file before this one does.
     pub(crate) kernel: RefCell<Option<Rc<dyn KernelCache>>>,
     pub(crate) unanswered: Unanswered,
+    pub(super) fetches: Rc<Fetches>,
+    pub(crate) history: Rc<History>,
 }
 
-/// What the cache needs of the names and handles that lead to its files.
-pub(crate) trait Namespace {
+/// What the cache needs of the names and handles that lead to its files. Their owner owns the cache too.
+pub(crate) trait Namespace: Deref<Target = InodeCache> {
     /// Resolves what `locked` was found to have prepared. `None` if that meant letting go of it.
     fn resolve(&self, locked: Exclusive) -> LocalBoxFuture<'_, Result<Option<Exclusive>>>;
 
     /// Whether `file` cannot have been deleted, so that anything but its inode in its block is damage.
     fn is_known_to_exist(&self, file: FileId) -> bool;
+
+    /// Whether some kernel may have yet to get a size that a dead node has given the file whose lock is `held`.
+    fn may_lack_size(&self, held: &Guard) -> bool;
+
+    /// Returns once every kernel that has `file` open has its size.
+    fn spread_size_of<'a>(&'a self, file: &'a Inode) -> LocalBoxFuture<'a, Result<()>>;
 
     /// Hears that the entry `name` of `dir` is being read.
     fn note_read(&self, dir: FileId, name: &[u8]);
@@ -46,12 +56,14 @@ pub(crate) trait Namespace {
 impl InodeCache {
     pub(crate) fn new(allocator: Rc<Allocator>, namespace: Weak<dyn Namespace>, cache_bytes: usize) -> Self {
         Self {
+            history: History::new(&allocator.pool),
             allocator,
             namespace,
             inodes: RefCell::default(),
             byte_cache: ByteCache::new(cache_bytes),
             kernel: RefCell::default(),
             unanswered: Unanswered::default(),
+            fetches: Rc::default(),
         }
     }
 

@@ -3,7 +3,7 @@
 //! They are the file's bytes as of its last transaction, without its buffer. They hang on the inode, so they go with the
 //! lock. Every commit that changes the contents drops them, but a write-back that succeeds brings them up to date instead.
 //!
-//! The reads that fill them hold no lock, and no recall waits for one. Each can only fill the place that was made for it
+//! The [fetches](super::fetch) that fill them hold no lock, and no recall waits for one. Each can only fill the place that was made for it
 //! under the lock, and whatever would outdate its bytes removes that place first.
 //!
 //! Only the node's own thread adds or removes anything. Other threads may read while the contents are *open*.

@@ -21,13 +21,8 @@ pub(crate) struct Piece {
     pub sums: LocalBoxFuture<'static, Sums>,
     /// The blocks, if the file did not have them before.
     pub claim: Option<Claim>,
-}
-
-impl Piece {
-    /// The offset on the disk, and what to write there.
-    pub fn write(&self) -> (u64, Bytes) {
-        (self.mapping.extent.start.offset(), self.data.clone())
-    }
+    /// The blocks whose place those take, since a snapshot has them.
+    pub replaces: Option<Mapping>,
 }
 
 /// Consecutive pieces that were sent before their buffer's write-back.

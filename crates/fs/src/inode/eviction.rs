@@ -5,7 +5,7 @@
 //! hit moves nothing, which lets any thread make one. A small run that is fetched again soon after it has left joins the regulars
 //! at once. This is S3-FIFO.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, RefCell, RefMut};
 use std::ops::{Deref, Range};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -18,9 +18,17 @@ use tokio::sync::Notify;
 
 use super::contents::{Contents, Run, State, Usage};
 use super::{Inode, InodeCache};
+use crate::volume::Verified;
 
 /// What a cached inode costs: its block, and its entries here, in the lock cache and in the kernel's adapter.
 pub(crate) const INODE_BYTES: usize = BLOCK_BYTES + 1024;
+
+/// The most for one run, and so for one command.
+pub(crate) const RUN_BYTES_MAX: u64 = 1 << 20;
+
+/// What holes are cached as. Its pages are never touched.
+static ZEROS: std::sync::LazyLock<Bytes> =
+    std::sync::LazyLock::new(|| vec![0; RUN_BYTES_MAX as usize].into());
 
 /// What a run costs beside its bytes: its entries, and its share of what its file needs to have any.
 const RUN_OVERHEAD_BYTES: u64 = 512;
@@ -200,7 +208,17 @@ impl ByteCache {
 
 impl Awaited {
     /// Fills the place, if it is still there.
-    pub fn fill(self, bytes: Bytes) {
+    pub fn fill(self, bytes: Verified) {
+        self.put(bytes.into_bytes());
+    }
+
+    /// The same for a hole.
+    pub fn fill_with_zeros(self) {
+        let length = self.bytes.end - self.bytes.start;
+        self.put(ZEROS.slice(..length as usize));
+    }
+
+    fn put(self, bytes: Bytes) {
         assert_eq!(bytes.len() as u64, self.bytes.end - self.bytes.start);
         let mut state = self.contents.lock();
         if let Some(run) = state.runs.get_mut(&self.bytes.start).filter(|run| run.id == self.id) {
@@ -229,6 +247,15 @@ impl Cached {
     pub fn update(&self, offset: u64, data: &[u8]) {
         let mut state = self.lock();
         state.update(offset, data).into_iter().for_each(|start| self.cache.remove(&mut state, start));
+    }
+
+    /// Adds those blocks of `data` that it lacks. The file has just been given them at `offset`.
+    pub fn add(&self, offset: u64, data: &[u8]) {
+        while let Some(gap) = { self.lock().first_gap(offset..offset + data.len() as u64) } {
+            let bytes =
+                Bytes::copy_from_slice(&data[(gap.start - offset) as usize..(gap.end - offset) as usize]);
+            self.cache.expect(&self.contents, gap, false).put(bytes);
+        }
     }
 }
 
@@ -259,13 +286,13 @@ impl Inode {
 
 impl InodeCache {
     /// The cached bytes of `inode`, which may be none yet.
-    pub(crate) fn contents_of(&self, inode: &Inode) -> Arc<Contents> {
+    pub(crate) fn contents_of<'a>(&self, inode: &'a Inode) -> RefMut<'a, Cached> {
         let cache = &self.byte_cache;
         let new = || {
             cache.files.update(|count| count + 1);
             Cached { contents: Contents::new(cache.files.get()), cache: cache.clone() }
         };
-        inode.contents.borrow_mut().get_or_insert_with(new).contents.clone()
+        RefMut::map(inode.contents.borrow_mut(), |contents| contents.get_or_insert_with(new))
     }
 
     /// How much memory the bytes of files may take just now.

@@ -2,36 +2,66 @@
 
 use std::ops::ControlFlow;
 
-use allmend_format::inode::FileKind;
+use allmend_format::inode::{FileKind, Time};
 use allmend_format::item::{CONTENT, DirEntry};
 use allmend_format::{BLOCK_BYTES, Block, BlockKind, FileId, SealKey};
+use allmend_locks::VALUE_BYTES_MAX;
 use bytes::Bytes;
 use futures::FutureExt;
+use serde::{Deserialize, Serialize};
 
+use super::load::CONTENDED;
 use super::tree::Tree;
-use super::{Inode, InodeCache, Name};
+use super::{Inode, InodeCache, Name, age};
 use crate::peers;
 
 /// How many directories of a trail are fetched ahead.
 const TRAIL_MAX: usize = 8;
 
+/// A directory with up to so many entries tells of their trails.
+const BRANCHES_MAX: u64 = 32;
+
+/// Comes between the blocks and the branches. No block has such a gap, so a release that knows no branches stops there.
+const END_OF_BLOCKS: [u8; 4] = [1, 0, 0, 0];
+
+/// A subdirectory that has a trail, as it was when its parent's value was packed.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Branch {
+    dir: FileId,
+    changed: (i64, u32),
+    trail: Vec<FileId>,
+}
+
+impl Inode {
+    /// The trail of the subdirectory `dir`, if that has come with this directory's lock, and `dir` was not changing. It is told once.
+    pub(crate) fn take_trail_of(&self, dir: FileId) -> Option<Vec<FileId>> {
+        let branch = self.branches.borrow_mut().extract_if(.., |it| it.dir == dir).next()?;
+        (age(Time::new(branch.changed.0, branch.changed.1)) >= CONTENDED).then_some(branch.trail)
+    }
+}
+
 /// A directory's trail, the names that a file is known to have, and whether its size has been announced.
-type Notes = (Vec<FileId>, Vec<Name>, bool);
+pub(super) type Notes = (Vec<FileId>, Vec<Name>, bool);
 
 impl InodeCache {
-    /// Packs the [`Notes`], the inode, and the tree nodes that changed last.
+    /// Packs the [`Notes`], the inode, the tree nodes that changed last, and a directory's branches.
     pub(crate) fn pack(&self, inode: &Inode) -> Bytes {
         let notes: Notes = (self.trail(inode.block()), inode.names.all(), inode.was_announced.get());
         let mut value = peers::encode(&notes).to_vec();
         let key = self.superblock.seal_key;
         append_without_gap(&inode.block(), key, &mut value);
         inode.recent_nodes.borrow().iter().for_each(|node| append_without_gap(node, key, &mut value));
+        if let Some(branches) = self.branches(inode.block()).map(|it| peers::encode(&it))
+            && value.len() + END_OF_BLOCKS.len() + branches.len() <= VALUE_BYTES_MAX
+        {
+            value.extend(END_OF_BLOCKS.into_iter().chain(branches));
+        }
         value.shrink_to_fit();
         value.into()
     }
 
-    /// Caches the tree nodes that came with the lock of `file`, and returns its inode and the notes.
-    pub(crate) fn unpack(&self, file: FileId, value: &[u8]) -> Option<(Block, Notes)> {
+    /// Caches the tree nodes that came with the lock of `file`, and returns its inode and the rest.
+    pub(crate) fn unpack(&self, file: FileId, value: &[u8]) -> Option<(Block, Notes, Vec<Branch>)> {
         let (notes, mut value) = postcard::take_from_bytes(value).ok()?;
         let mut image = [0; BLOCK_BYTES];
         let mut blocks = std::iter::from_fn(|| {
@@ -43,7 +73,32 @@ impl InodeCache {
         {
             self.cache_node(node);
         }
-        Some((inode, notes))
+        let branches = value.strip_prefix(&END_OF_BLOCKS).and_then(|it| postcard::from_bytes(it).ok());
+        Some((inode, notes, branches.unwrap_or_default()))
+    }
+
+    /// The branches of the small directory whose inode is `block`, if this node has any in memory.
+    fn branches(&self, block: Block) -> Option<Vec<Branch>> {
+        let fields = block.inode();
+        if fields.kind() != FileKind::Directory
+            || !(2..=BRANCHES_MAX).contains(&fields.size.get())
+            || fields.links.get() <= 2
+            || block.node().level() > 0
+        {
+            return None;
+        }
+        let mut branches = Vec::new();
+        let add = |_, value: &[u8]| {
+            let dir = DirEntry::decode(value)?.file;
+            if let Some(block) = self.inodes.borrow().get(&dir).map(|inode| inode.block()) {
+                let changed = (block.inode().changed.seconds(), block.inode().changed.nanos());
+                branches.push(Branch { dir, changed, trail: self.trail(block) });
+            }
+            Ok(ControlFlow::<()>::Continue(()))
+        };
+        Tree::new(self, block).scan(CONTENT, add).now_or_never()?.ok()?;
+        branches.retain(|branch| !branch.trail.is_empty());
+        Some(branches).filter(|branches| !branches.is_empty())
     }
 
     /// The trail below the directory whose inode is `block`, as far as this node has it in memory.

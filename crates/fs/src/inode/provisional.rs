@@ -40,7 +40,7 @@ impl Provisional<'_> {
         last_change: impl FnOnce(&Inode) -> Lsn,
     ) -> Result<Shared> {
         let locked = self.cache.load_at_once(file, guard).await?;
-        self.rest_on(locked.rests_on.get().min(last_change(&locked)));
+        self.rest_on(self.cache.needed_to_show(&locked).min(last_change(&locked)));
         Ok(locked)
     }
 
@@ -73,6 +73,15 @@ impl InodeCache {
         let outcome = work(&provisional).await;
         self.await_durable(provisional.rests_on.get()).await?;
         outcome
+    }
+
+    /// The last transaction that must be durable before `inode` is shown.
+    ///
+    /// Jobs outlive a node that rejoins, and nearly all walk through directories that their neighbours are changing. So there
+    /// a directory's own changes count too.
+    pub(crate) fn needed_to_show(&self, inode: &Inode) -> Lsn {
+        let has_survivors = inode.id.is_directory() && self.orphans.spared.rejoins.get();
+        inode.rests_on.get().max(if has_survivors { inode.last_change.get() } else { Lsn::default() })
     }
 
     pub(super) async fn await_durable(&self, lsn: Lsn) -> Result<()> {

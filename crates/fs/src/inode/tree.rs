@@ -8,11 +8,12 @@ use std::ops::{ControlFlow, RangeInclusive};
 use allmend_env::Pace;
 use allmend_format::item::{CHUNK_BYTES, XATTRS};
 use allmend_format::node::{Child, Node, item_bytes};
-use allmend_format::{Block, Damage};
+use allmend_format::{Block, Damage, FileId};
 use futures::future::join_all;
 use zerocopy::IntoBytes;
 
 use super::InodeCache;
+use super::fetch::Wanted;
 use crate::inode::Shared;
 use crate::inode::txn::Edit;
 use crate::{Error, Result};
@@ -139,9 +140,7 @@ impl<'a> Tree<'a> {
         let changed = self.changed.iter().find(|node| node.addr() == pointer.addr()).cloned();
         let child = match changed.or_else(|| self.cache.cached_node(pointer, owner)) {
             Some(child) => child,
-            None => {
-                Box::pin(self.cache.read_node(pointer, owner)).await.inspect(|_| self.cache.evict_bytes())?
-            }
+            None => Box::pin(self.cache.fetch_node(pointer, owner.as_file())).await?,
         };
         let node = child.node();
         let in_order = node.item(0).0 >= branch.item(index).0
@@ -150,6 +149,22 @@ impl<'a> Tree<'a> {
             return Err(Error::corrupt(child.addr(), Damage::Misplaced));
         }
         Ok(child)
+    }
+}
+
+impl InodeCache {
+    /// The node of the tree of `file` that `child` points to, which is not cached.
+    async fn fetch_node(&self, child: Child, file: FileId) -> Result<Block> {
+        if self.superblock.group_of(child.addr().into()).is_none() {
+            return Err(Error::corrupt(file.block(), Damage::Malformed("its tree leaves the volume")));
+        }
+        let keep = |cache: &Self, node| {
+            cache.cache_node(node);
+            cache.evict_bytes();
+        };
+        let found =
+            self.fetch_block(Wanted::node(file, child), || self.cached_node(child, file.into()), keep);
+        found.await?.map_err(|damage| Error::corrupt(child.addr(), damage))
     }
 }
 
@@ -217,7 +232,7 @@ impl Edit<'_> {
                 break;
             }
             refill(&mut block, only.node().level(), only.node().items(0));
-            self.free_node(only.addr());
+            self.free_node(&only);
         }
         self.set_root(block);
         Ok(())
@@ -267,7 +282,7 @@ impl Edit<'_> {
     async fn relink_shrunk(&mut self, parent: &mut Block, index: usize, child: Block) -> Result<()> {
         if child.node().is_empty() {
             parent.node_mut().remove(index);
-            self.free_node(child.addr());
+            self.free_node(&child);
             return Ok(());
         }
         if child.node().used_bytes() < SPARSE_BYTES && parent.node().len() > 1 {
@@ -277,7 +292,7 @@ impl Edit<'_> {
                 let (mut left, right) = if index == 0 { (child, other) } else { (other, child) };
                 right.node().items(0).for_each(|(key, value)| left.node_mut().push(key, value));
                 parent.node_mut().remove(index.max(other_index));
-                self.free_node(right.addr());
+                self.free_node(&right);
                 self.relink(parent, index.min(other_index), left);
                 return Ok(());
             }
@@ -299,6 +314,7 @@ impl Edit<'_> {
 
     /// Keeps the changed `node`, and returns the item that points to it.
     fn store(&mut self, mut node: Block) -> (u64, Child) {
+        self.note_old_node(&node);
         node.set_version(self.tree.root.version());
         let item = (node.node().item(0).0, Child::of(&node));
         self.tree.changed.retain(|older| older.addr() != node.addr());

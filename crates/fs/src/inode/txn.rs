@@ -4,21 +4,24 @@
 //! [`Exclusive`] inode. Dropping it undoes nothing, because nothing has happened yet. In
 //! [`InodeCache::commit`] everything happens without a yield: journal, ledger and cache change as one.
 
+mod keeping;
 mod size;
 
 use std::rc::Rc;
 
 use allmend_env::{Bug, Instant, failpoint, planted};
 use allmend_format::inode::{self, Flag, Time};
+use allmend_format::item::Mapping;
 use allmend_format::quota::Amount;
+use allmend_format::snapshot::{Dead, DeadKind, Epoch};
 use allmend_format::{Block, BlockAddr, BlockKind, Damage, Extent, FileId};
 use allmend_journal::{Change, Lsn};
 use allmend_locks::Birth;
 
 use super::InodeCache;
-use crate::deed::{Deed, Stamp, State, Step};
 use crate::inode::tree::Tree;
 use crate::inode::{Exclusive, Inode};
+use crate::intent::{Due, Outcome};
 use crate::quota::Charge;
 use crate::space::{Claim, Ledger, Reservation, has_unfinished_work};
 use crate::{Error, Lock, Renamed, Result, interrupt};
@@ -39,15 +42,6 @@ pub(crate) enum Fate {
     Deleted,
 }
 
-/// What a transaction is to the call that makes it. One of its edits says so for all.
-#[derive(Clone, Copy)]
-pub(crate) enum Role {
-    /// Nothing of it shows if the call goes no further.
-    Prepares,
-    /// It makes the call's change of names, which has this outcome.
-    Decides(Renamed),
-}
-
 /// Uncommitted changes to one file.
 pub(crate) struct Edit<'a> {
     pub tree: Tree<'a>,
@@ -58,7 +52,8 @@ pub(crate) struct Edit<'a> {
     /// The keys of the directory entries that it changes.
     pub entry_keys: Vec<u64>,
     pub is_owed: bool,
-    pub role: Option<Role>,
+    /// The calls whose changes it makes.
+    pub dues: Vec<Due>,
     /// Whether it must be durable before any more of the file's data is written.
     pub precedes_data: bool,
     /// How many pages the ledger had when this began.
@@ -77,6 +72,7 @@ pub(crate) struct Edit<'a> {
     freed: Vec<Extent>,
     /// A bad block that it loses too, and that nobody gets.
     retired: Option<BlockAddr>,
+    past: keeping::Past,
 }
 
 impl<'a> Edit<'a> {
@@ -113,7 +109,7 @@ impl<'a> Edit<'a> {
             remover: None,
             entry_keys: Vec::new(),
             is_owed: false,
-            role: None,
+            dues: Vec::new(),
             precedes_data: false,
             ledger_pages: cache.ledger.borrow().pages(),
             locked,
@@ -124,12 +120,18 @@ impl<'a> Edit<'a> {
             freed_nodes: Vec::new(),
             freed: Vec::new(),
             retired: None,
+            past: keeping::Past::default(),
         }
     }
 
     /// Marks it as finishing what a call has promised or begun, so that it is never turned back or interrupted.
     pub fn owed(self) -> Self {
         Self { is_owed: true, ..self }
+    }
+
+    /// Says that its transaction makes the running call's change of these `files`. One of its edits says so for all.
+    pub fn decide(&mut self, files: Renamed) {
+        self.dues.extend(Due::of_this_call(Outcome::Files(files)));
     }
 
     pub fn file(&self) -> FileId {
@@ -185,8 +187,13 @@ impl<'a> Edit<'a> {
         self.claims.push(claim);
     }
 
-    /// Takes `extent` away from the file.
-    pub fn free(&mut self, extent: Extent) {
+    /// Takes the blocks of `mapping`, which it has unmapped, away from the file.
+    pub fn free(&mut self, Mapping { extent, written, born, .. }: Mapping) {
+        self.past.replaced.extend(written.then_some(Dead { extent, born, kind: DeadKind::Data }));
+        self.lose(extent);
+    }
+
+    fn lose(&mut self, extent: Extent) {
         self.add_blocks(-(extent.blocks as i64));
         self.freed.push(extent);
     }
@@ -217,26 +224,12 @@ impl<'a> Edit<'a> {
         Ok(node)
     }
 
-    pub fn free_node(&mut self, addr: BlockAddr) {
+    pub fn free_node(&mut self, node: &Block) {
+        let addr = node.addr();
+        self.note_old_node(node);
         self.tree.changed.retain(|node| node.addr() != addr);
         self.freed_nodes.push(addr);
-        self.free(addr.into());
-    }
-
-    /// What a successor must know of a transaction of these `edits`.
-    fn step(edits: &[Self]) -> Option<Step<'a>> {
-        let stamp = |edit: &Self| Stamp::of(edit.locked.map(|it| it.fields().changed), &edit.tree.root);
-        Some(match (edits.iter().find_map(|edit| edit.role), edits) {
-            (Some(Role::Prepares), _) => Step::Whole(Deed::Nothing),
-            (Some(Role::Decides(files)), _) => {
-                Step::Whole(Deed::Committed(files, edits.iter().map(stamp).collect()))
-            }
-            (None, []) => return None,
-            (None, [Self { locked: Some(locked), tree, .. }]) => {
-                Step::Change(locked, State::of_fields(tree.root.inode()))
-            }
-            (None, _) => Step::Whole(Deed::Unknown),
-        })
+        self.lose(addr.into());
     }
 
     /// Makes its changes to `ledger`.
@@ -255,10 +248,15 @@ impl<'a> Edit<'a> {
         }
         if self.fate == Fate::Deleted {
             ledger.add_files(-1);
-            ledger.regain(file.block().into());
         } else if self.locked.is_none() {
             ledger.add_files(1);
         }
+        self.buried().inspect(|file| ledger.regain(file.block().into()));
+    }
+
+    /// The file whose inode or stub it frees.
+    fn buried(&self) -> Option<FileId> {
+        Some(self.file()).filter(|_| self.fate == Fate::Deleted && !self.leaves_stub()).or(self.past.stub)
     }
 
     fn add_blocks(&mut self, blocks: i64) {
@@ -288,24 +286,35 @@ impl InodeCache {
     /// Makes `edits` happen, as one transaction. They are durable once the journal has reached the [`Lsn`]
     /// that this returns. Unless they are owed, a crowded ledger turns them back (see `space::room`),
     /// and an interrupt fails them.
-    pub(crate) async fn commit<'a, E>(&self, mut edits: E) -> Result<Lsn>
+    pub(crate) async fn commit<'a, E>(&self, edits: E) -> Result<Lsn>
     where
         E: AsMut<[Edit<'a>]> + IntoIterator<Item = Edit<'a>>,
     {
         failpoint("fs.commit.before").await;
+        match self.pledge() {
+            pledge if pledge.epoch() == Epoch::default() => self.append(edits).await,
+            pledge => self.commit_and_keep(Vec::from_iter(edits), &pledge).await,
+        }
+    }
+
+    async fn append<'a, E>(&self, mut edits: E) -> Result<Lsn>
+    where
+        E: AsMut<[Edit<'a>]> + IntoIterator<Item = Edit<'a>>,
+    {
         let mut room = self.journal.room().await?;
         while !self.ledger_admits(edits.as_mut())? {
             Box::pin(self.shed_fragments()).await?;
             room = self.journal.room().await?;
         }
         if !edits.as_mut().iter().any(|edit| edit.is_owed) {
-            interrupt::act(|| Edit::step(edits.as_mut()))?;
+            interrupt::act()?;
             if edits.as_mut().iter().any(|edit| !edit.claims.is_empty()) {
                 self.expect_room_on_disk()?;
             }
         }
         edits.as_mut().iter_mut().try_for_each(Edit::check_frees)?;
         self.expect_to_fit(edits.as_mut())?;
+        edits.as_mut().iter().flat_map(|edit| &edit.dues).for_each(|due| due.note_commit(&self.journal));
         let mut changes = Vec::with_capacity(8);
         let lsn = Lsn(self.journal.last().0 + 1);
         let inodes: Vec<_> =
@@ -319,7 +328,10 @@ impl InodeCache {
         let rests_on = inodes.iter().map(|inode| inode.rests_on.get()).max().unwrap_or_default();
         for inode in inodes {
             inode.last_change.set(lsn);
-            inode.rests_on.set(rests_on);
+            // A deadlist is shown to nobody, and would pass this on to every later change.
+            if !inode.fields().has(Flag::History) {
+                inode.rests_on.set(rests_on);
+            }
         }
         self.evict_bytes();
         Ok(lsn)
@@ -332,9 +344,7 @@ impl InodeCache {
             edits.iter().filter(|edit| edit.fate == Fate::Listed && !ledger.lists(edit.file())).count();
         let freed: usize = edits
             .iter()
-            .map(|edit| {
-                edit.freed.len() + edit.retired.iter().len() + usize::from(edit.fate == Fate::Deleted)
-            })
+            .map(|edit| edit.freed.len() + edit.retired.iter().len() + edit.buried().iter().len())
             .sum();
         let taken = edits.iter().flat_map(|edit| &edit.claims).map(Claim::extent);
         if listed + freed + taken.clone().count() > 0 && !edits.iter().any(|edit| edit.is_owed) {
@@ -349,6 +359,7 @@ impl InodeCache {
         let file = edit.file();
         let mut ledger = self.ledger.borrow_mut();
         edit.enter_in(&mut ledger);
+        let buried = edit.buried();
         let Tree { root, changed, .. } = edit.tree;
         let (old, new) =
             (edit.locked.map(|it| it.block()), (edit.fate != Fate::Deleted).then(|| root.inode()));
@@ -367,8 +378,14 @@ impl InodeCache {
             self.orphans.list(&mut ledger, file, Some(root.inode()));
             self.quotas.expect_freeing(file, root.inode());
         }
+        changes.extend(edit.past.copies);
+        changes.extend(buried.map(|file| self.bury(file)));
         if edit.fate == Fate::Deleted {
-            changes.push(self.bury(file));
+            changes.extend(buried.is_none().then(|| Change::Write(root.stub())));
+            if let Some(inode) = self.inodes.borrow_mut().remove(&file) {
+                inode.evicted.set(true);
+                inode.contents.take();
+            }
             return None;
         }
         let inode = match edit.locked {
@@ -408,10 +425,6 @@ impl InodeCache {
 
     /// Frees an inode's block so that nobody who still has the file's id finds a file there.
     fn bury(&self, file: FileId) -> Change {
-        if let Some(inode) = self.inodes.borrow_mut().remove(&file) {
-            inode.evicted.set(true);
-            inode.contents.take();
-        }
         if self.journal.never_home(file.block()) {
             self.pool.quarantine(file.block().into(), None);
             return Change::Forget(file.block());

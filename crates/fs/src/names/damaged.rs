@@ -17,7 +17,7 @@ use crate::inode::{Provisional, now};
 use crate::space::Reservation;
 use crate::{Caller, Capability, EXECUTE, Error, Fs, Lock, Result};
 
-/// The files that root has been shown although their inodes are damaged. Any other id that leads to no inode is
+/// The files that have been shown although their inodes are damaged. Any other id that leads to no inode is
 /// taken for a deleted file's.
 #[derive(Default)]
 pub(crate) struct Damaged(RefCell<FxHashSet<FileId>>);
@@ -44,9 +44,20 @@ impl Fs {
         name: &[u8],
         caller: &dyn Caller,
     ) -> Result<Option<(FileId, FileKind)>> {
-        if !caller.is_capable(Capability::SysAdmin, 0, 0) {
-            return Ok(None);
+        match caller.is_capable(Capability::SysAdmin, 0, 0) {
+            true => self.damaged_under(dir, name, caller).await,
+            false => Ok(None),
         }
+    }
+
+    /// The same for any `caller` who may search `dir`.
+    #[allmend_env::boxed]
+    pub async fn damaged_under(
+        &self,
+        dir: FileId,
+        name: &[u8],
+        caller: &dyn Caller,
+    ) -> Result<Option<(FileId, FileKind)>> {
         let found = {
             let locked = self.shared(dir).await?;
             locked.expect_directory()?;

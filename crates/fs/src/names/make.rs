@@ -9,12 +9,12 @@ use allmend_locks::Mode;
 use super::entries::{Target, check_name};
 use super::owner::{Asker, Description, NewName, Reach};
 use crate::inode::tree::Tree;
-use crate::inode::txn::{Edit, Role};
+use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Provisional, Shared, now};
 use crate::space::Reservation;
 use crate::{
     Caller, Entry, Error, Fs, Handle, IfExists, Lock, Lookup, NewFile, Permissions, Renamed, Result, Root,
-    SetAttr, deed,
+    SetAttr, intent,
 };
 
 /// The most names that a file can be given. Each that a node's kernel knows adds to the cost of every call on the file.
@@ -98,7 +98,7 @@ impl Fs {
         check_name(name)?;
         if file == dir {
             return Err(Error::NotPermitted);
-        } else if deed::landed().is_some() {
+        } else if intent::inherited_files().is_some() {
             return Box::pin(self.answer_again(file, |entry, _| entry)).await;
         }
         loop {
@@ -140,7 +140,7 @@ impl Fs {
             edits[0].add_links(1, time)?;
             edits[0].inherit_age(self.age_of_vacant(dir, name));
             edits[1].set_entry(name, Some(Target { file, kind: child.kind() }), time).await?;
-            edits[0].role = Some(Role::Decides(Renamed::only(file)));
+            edits[0].decide(Renamed::only(file));
             self.commit(edits).await?;
             Ok(self.entry(&parent, &child))
         })
@@ -202,7 +202,7 @@ impl Fs {
         check_name(name)?;
         if new.target.len() >= BLOCK_BYTES {
             return Err(Error::NameTooLong);
-        } else if let Some(made) = deed::landed() {
+        } else if let Some(made) = intent::inherited_files() {
             return Box::pin(self.answer_again(made.moved, answer)).await;
         }
         let make = async |provisional: &Provisional<'_>, space: &Reservation| {
@@ -234,7 +234,7 @@ impl Fs {
             let (file, time) = (child.file(), child.fields().born);
             let mut edit = Edit::new(self, &parent, space);
             edit.set_entry(name, Some(Target { file, kind: new.kind }), time).await?;
-            edit.role = Some(Role::Decides(Renamed::only(file)));
+            edit.decide(Renamed::only(file));
             failpoint("fs.create.before_commit").await;
             self.commit([child, edit]).await?;
             let child = self.newborn(file);
@@ -248,7 +248,7 @@ impl Fs {
         Ok(answer(Entry { attr: Some(self.attr(&child)), ..entry }, &child))
     }
 
-    /// For a call by which an earlier node has given `file` a name.
+    /// For a call by which an earlier node has given `file` a name, or has truncated it in place of creating it.
     async fn answer_again<T>(&self, file: FileId, answer: impl Fn(Entry, &Shared) -> T) -> Result<T> {
         let locked = self.exclusive(file).await?;
         let (kind, attr) = (locked.kind(), Some(self.attr(&locked)));

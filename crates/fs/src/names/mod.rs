@@ -12,6 +12,7 @@ mod list;
 mod lookup;
 mod make;
 mod moves;
+mod open_files;
 mod owner;
 mod passing;
 mod prefetch;
@@ -21,19 +22,22 @@ mod rename;
 mod scope;
 mod shown;
 mod unnamed;
+mod upgrades;
 
 use allmend_format::FileId;
+use allmend_locks::Guard;
 use futures::future::LocalBoxFuture;
-pub(crate) use owner::{CallId, SentUpdate};
+pub(crate) use owner::CallId;
 
-use crate::inode::{Exclusive, Namespace};
+use crate::inode::{Exclusive, Inode, Namespace};
 use crate::{Fs, Result};
 
 pub(crate) use self::relink::Terms;
 pub(crate) use self::remove::Keeping;
 pub(crate) use entries::check_name;
 pub use make::LINKS_MAX;
-pub use moves::Place;
+pub use moves::{Place, Turn};
+pub use open_files::FileRename;
 pub use owner::Bookmark;
 pub use owner::NewName;
 
@@ -53,6 +57,7 @@ pub(crate) struct Directories {
     pub hushes: owner::Hushes,
     pub shown: shown::Shown,
     moves: moves::Moves,
+    upgrades: upgrades::Upgrades,
     journals: passing::Journals,
     walks: prefetch::Walks,
     series: prefetch::Series,
@@ -65,6 +70,14 @@ impl Namespace for Fs {
 
     fn is_known_to_exist(&self, file: FileId) -> bool {
         file == self.root() || self.is_open(file) || self.directories.damaged.contains(file)
+    }
+
+    fn may_lack_size(&self, held: &Guard) -> bool {
+        self.may_have_dead_extender(held)
+    }
+
+    fn spread_size_of<'a>(&'a self, file: &'a Inode) -> LocalBoxFuture<'a, Result<()>> {
+        Box::pin(self.spread_size(file))
     }
 
     fn note_read(&self, dir: FileId, name: &[u8]) {

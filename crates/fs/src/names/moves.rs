@@ -7,7 +7,8 @@
 //! A node that has only just registered looks for itself. Earlier releases do not, so while the volume may have such
 //! members, all nodes are told.
 //!
-//! One that is silent is not waited for. The message still reaches it if it lives.
+//! One that is silent is not waited for. The message still reaches it if it lives. Any other is, however long it takes, so
+//! only the node that has the [`Turn`] may keep locks of its kernel meanwhile.
 //!
 //! They are told beforehand too, and if the mover dies before it has told them more, they look for themselves.
 
@@ -16,30 +17,30 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_cluster::{Channel, Standing, View};
-use allmend_env::{failpoint, now, reached, sleep, spawn, timeout};
-use allmend_format::{Feature, FileId, NodeId};
-use bytes::Bytes;
+use allmend_cluster::{Standing, View};
+use allmend_env::{failpoint, is_skipped, sleep, spawn, timeout};
+use allmend_format::{FileId, NodeId};
+use allmend_locks::{Guard, Mode};
 use futures::FutureExt;
 use futures::future::join_all;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Fs, Lock, Result, peers};
+use crate::inode::Exclusive;
+use crate::volume::NoAnswer;
+use crate::{Caller, Error, Fs, Lock, Result, intent, peers};
 
 /// If all nodes have answered by then, nobody need ask which are present.
 const PROMPT: Duration = Duration::from_millis(5);
 
 /// If the keepers have not said by then who is present, all nodes are told.
-const LISTING_MAX: Duration = Duration::from_millis(100);
+pub(super) const LISTING_MAX: Duration = Duration::from_millis(100);
 
-/// How long a node that is present, and not silent, may take to say whether its kernel has followed.
-const PATIENCE: Duration = Duration::from_secs(5);
-
-/// For how long one that is still at it is asked again, and after what pause. There must be a limit, since the rename keeps
-/// locks of its own kernel, for which that node may be waiting.
-const FOLLOWING_MAX: Duration = Duration::from_secs(15);
+/// The pause before a node that is still at it is asked again.
 const ASK_PAUSE: Duration = Duration::from_millis(2);
+
+/// The step by which tests get a node that has missed a move.
+const WAITING: &str = "fs.move.waiting";
 
 /// A rename that fails says no more, so only this many of a node's intentions are kept.
 const INTENTIONS_MAX: usize = 256;
@@ -57,40 +58,100 @@ pub struct Place {
 
 #[derive(Default)]
 pub(crate) struct Moves {
-    /// The nodes that have left a message unanswered for too long, and still have.
-    overdue: Rc<RefCell<FxHashSet<NodeId>>>,
     /// The directories that each node has set out to move, and of which it has said no more.
     intentions: RefCell<FxHashMap<NodeId, VecDeque<FileId>>>,
+    /// The new directories that another node has entered before any request for their locks has come.
+    entered: RefCell<FxHashSet<FileId>>,
+}
+
+/// The right to make a rename that other kernels must follow.
+pub struct Turn {
+    _guard: Guard,
+}
+
+/// False for a call that an earlier node may have made, which cannot start again.
+pub(super) fn takes_turns() -> bool {
+    intent::inherited().is_none() && !is_skipped(WAITING)
 }
 
 impl Fs {
+    /// Whether a call must have the [`Turn`] to move `dir`.
+    pub fn needs_turn_to_move(&self, dir: FileId) -> bool {
+        takes_turns() && !self.is_only_here(dir)
+    }
+
+    /// Whether no other kernel can have `dir`.
+    fn is_only_here(&self, dir: FileId) -> bool {
+        self.locks.is_unheard_of(Lock::File(dir).key())
+            && !self.directories.moves.entered.borrow().contains(&dir)
+    }
+
+    /// Fails if `caller` lacks the [`Turn`] that it takes to move `file`. A call that an `asker` has forwarded always needs it
+    /// for a directory, since the owner has a kernel too.
+    pub(super) async fn expect_turn(
+        &self,
+        file: &Exclusive,
+        caller: &dyn Caller,
+        asker: Option<NodeId>,
+    ) -> Result<()> {
+        let is_lacking = !caller.has_turn()
+            && match file.id.is_directory() {
+                true => asker.is_some() || self.needs_turn_to_move(file.id),
+                false => takes_turns() && self.is_open_beyond(file, asker).await?,
+            };
+        if is_lacking { Err(Error::Displaced) } else { Ok(()) }
+    }
+
+    /// For a node that is about to give its kernel `dir`, and that has had no word from any holder of its lock. Until the creator
+    /// hears of such a node, it tells nobody of a move.
+    pub(crate) async fn tell_creator_of_entering(&self, dir: FileId) {
+        if let Some(creator) = dir.creator().filter(|it| self.cluster.view().standing(*it).is_some()) {
+            self.tell(creator, peers::ENTERING, &dir).await;
+        }
+    }
+
+    /// Waits for the [`Turn`]. The caller must hold no lock.
+    #[allmend_env::boxed]
+    pub async fn turn_to_move(&self) -> Result<Turn> {
+        Ok(Turn { _guard: self.take_lock(Lock::Moving.key(), Mode::Exclusive).await? })
+    }
+
     /// Tells the other nodes that this one is about to move `dir`.
     #[allmend_env::boxed]
     pub async fn intend_move(&self, dir: FileId) {
-        if !self.locks.is_unheard_of(Lock::File(dir).key()) {
-            self.tell_all(dir, peers::MOVING, peers::encode(&dir)).await;
+        if !self.is_only_here(dir) {
+            self.tell_all(dir, peers::MOVING, &dir).await;
         }
         failpoint("fs.move.intended").await;
     }
 
     /// Tells the other nodes that a directory has come to `place`. The caller must hold no lock, since they will look.
-    /// False if one that is present there was silent or slow.
+    /// False if one that is present there was silent.
     #[allmend_env::boxed]
     pub async fn announce_move(&self, place: &Place) -> bool {
         failpoint("fs.move.before_announcing").await;
-        self.tell_all(place.dir, peers::MOVED, peers::encode(place)).await
+        let tell_listed = async || self.tell_all(place.dir, peers::MOVED, place).await;
+        self.is_only_here(place.dir)
+            || self
+                .tell_between_upgrades(tell_listed, async |node| self.tell(node, peers::MOVED, place).await)
+                .await
     }
 
     /// Sends `news`, and says whether those present in `dir` have taken it in.
-    async fn tell_all(&self, dir: FileId, channel: Channel, news: Bytes) -> bool {
-        self.tell_those_present(dir, async |node| self.tell(node, channel, &news).await).await
+    async fn tell_all<Q: Serialize>(
+        &self,
+        dir: FileId,
+        question: peers::Question<Q, bool>,
+        news: &Q,
+    ) -> bool {
+        self.tell_those_present(dir, async |node| self.tell(node, question, news).await).await
     }
 
     /// Does `tell` for each node that is present in `dir`, and says whether all agreed.
     pub(crate) async fn tell_those_present(&self, dir: FileId, tell: impl AsyncFn(NodeId) -> bool) -> bool {
         // Every kernel has the root.
-        if self.cluster.has_feature(Feature::Racks) && dir != self.root() {
-            if self.locks.is_unheard_of(Lock::File(dir).key()) {
+        if dir != self.root() {
+            if self.is_only_here(dir) {
                 return true;
             }
             let listed = timeout(LISTING_MAX, self.locks.holders(Lock::Presence(dir.block()).key())).await;
@@ -106,7 +167,7 @@ impl Fs {
 
     /// Starts to `tell` every node, and waits for those present in `dir`.
     async fn tell_everybody(&self, dir: FileId, tell: impl AsyncFn(NodeId) -> bool) -> bool {
-        let (view, is_unheard_of) = (self.cluster.view(), self.locks.is_unheard_of(Lock::File(dir).key()));
+        let (view, is_unheard_of) = (self.cluster.view(), self.is_only_here(dir));
         let listed = async {
             sleep(PROMPT).await;
             self.locks.holders(Lock::Presence(dir.block()).key()).await.ok()
@@ -129,42 +190,39 @@ impl Fs {
         !join_all(others.map(tell)).await.contains(&false)
     }
 
-    /// Repeats `news` until `node` says that it has been waited for enough. False if it is silent or slow.
-    async fn tell(&self, node: NodeId, channel: Channel, news: &Bytes) -> bool {
-        let overdue = &self.directories.moves.overdue;
+    /// Repeats `news` until `node` has taken it in. False if it is silent.
+    pub(super) async fn tell<Q: Serialize>(
+        &self,
+        node: NodeId,
+        question: peers::Question<Q, bool>,
+        news: &Q,
+    ) -> bool {
         let is_silent = |view: &Rc<View>| view.standing(node).is_none_or(Standing::is_silent);
-        let began = now();
-        while began.elapsed() < FOLLOWING_MAX {
-            let (mut answer, mut views) =
-                (Box::pin(self.cluster.call(node, channel, news.clone())), self.cluster.views());
-            if overdue.borrow().contains(&node) {
-                return false;
-            }
-            let heard = tokio::select! {
+        let mut views = self.cluster.views();
+        loop {
+            let answer = tokio::select! {
                 biased;
-                heard = timeout(PATIENCE, &mut answer) => heard,
+                answer = self.ask(node, question, news) => answer,
+                _ = self.cluster.stopped() => return false,
                 _ = views.wait_for(is_silent) => return false,
+                true = async { is_skipped(WAITING) } => return false,
             };
-            match heard {
-                Ok(Ok(answer)) if postcard::from_bytes(&answer) == Ok(false) => sleep(ASK_PAUSE).await,
-                Ok(_) => return true,
-                Err(_) => {
-                    reached("a node was slow to hear that a directory had moved");
-                    overdue.borrow_mut().insert(node);
-                    let overdue = overdue.clone();
-                    spawn(async move {
-                        _ = answer.await;
-                        overdue.borrow_mut().remove(&node);
-                    });
-                    return false;
-                }
+            match answer {
+                Ok(false) => sleep(ASK_PAUSE).await,
+                answer => return matches!(answer, Ok(true) | Err(NoAnswer::Gone)),
             }
         }
-        false
     }
 
-    /// Hears of moves elsewhere, and answers whether there is any point in waiting longer.
+    /// Hears of moves elsewhere, and answers whether the kernel has followed.
     pub(crate) fn serve_moves(&self) {
+        self.serve_upgrades();
+        self.serve(peers::ENTERING, async |fs, _, dir: FileId| {
+            let mut entered = fs.directories.moves.entered.borrow_mut();
+            entered.extend(fs.could_be_directory(dir).then_some(dir));
+            entered.retain(|dir| fs.locks.is_unheard_of(Lock::File(*dir).key()));
+            true
+        });
         self.serve(peers::MOVING, async |fs, mover, dir: FileId| {
             let mut intentions = fs.directories.moves.intentions.borrow_mut();
             let dirs = intentions.entry(mover).or_insert_with(|| {

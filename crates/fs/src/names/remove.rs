@@ -13,7 +13,7 @@ use super::scope::{Origin, Scope};
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Provisional, Shared, now};
 use crate::space::Reservation;
-use crate::{Caller, Error, Fs, Renamed, Result, Root, deed};
+use crate::{Caller, Error, Fs, Renamed, Result, Root, intent};
 
 /// What becomes of a name that is about to be removed.
 #[derive(Clone, Copy, Default)]
@@ -47,7 +47,7 @@ impl Fs {
         caller: &dyn Caller,
     ) -> Result<FileId> {
         check_name(name)?;
-        if let Some(removed) = deed::landed() {
+        if let Some(removed) = intent::inherited_files() {
             return Ok(removed.moved);
         }
         self.note_removal(dir, name);

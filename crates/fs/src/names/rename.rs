@@ -5,27 +5,30 @@
 //!
 //! Directories that many nodes move into each other gather at one owner. Such a move is forwarded without a fetch of
 //! its other parent, and a call that loses a directory to another node follows it there.
+//! One that keeps losing rests between its tries, or the movers would keep the directories from settling.
+
+use std::time::Duration;
 
 use allmend_env::{self as env, failpoint};
 use allmend_format::{FileId, NodeId};
 use allmend_locks::Mode;
 use futures::future::try_join_all;
 
-use super::entries::{Target, check_name};
-use super::owner::{Asker, Call, CallId, Description, NewName, Order, TRIES_MAX};
+use super::entries::check_name;
+use super::owner::{Asker, Call, CallId, NewName, Order, TRIES_MAX};
 use super::remove::Keeping;
 use super::remove::expect_removable;
 use super::scope::{Origin, Scope};
 use crate::inode::txn::Edit;
-use crate::inode::{Provisional, Shared, now};
+use crate::inode::{Provisional, now};
 use crate::space::Reservation;
-use crate::{Caller, Error, Fs, Lock, NewFile, Rename, Renamed, Result, Root, WRITE, deed};
+use crate::{Caller, Error, Fs, Lock, Rename, Renamed, Result, Root, WRITE, intent};
+
+/// The longest that the move of a directory rests after it has lost a race again.
+const BACK_OFF_MAX: Duration = Duration::from_millis(250);
 
 /// The old name and the new, each as directory and name.
 type Names<'a> = [(FileId, &'a [u8]); 2];
-
-/// How to rename, and the whiteout that is to take the old name.
-type Leaving = (Rename, Option<NewFile<'static>>);
 
 impl Fs {
     /// Renames `from` in `from_dir` to `to` in `to_dir`.
@@ -44,19 +47,10 @@ impl Fs {
     /// [`Fs::rename`], for `caller`.
     #[allmend_env::boxed]
     pub async fn rename_for(&self, names: Names<'_>, rule: Rename, caller: &dyn Caller) -> Result<Renamed> {
-        self.rename_leaving(names, (rule, None), caller).await
-    }
-
-    /// [`Fs::rename_for`], which may leave a new file under the old name in the same transaction, as overlayfs does.
-    #[allmend_env::boxed]
-    pub async fn rename_leaving(
-        &self,
-        names: Names<'_>,
-        rule: Leaving,
-        caller: &dyn Caller,
-    ) -> Result<Renamed> {
         names.iter().try_for_each(|(_, name)| check_name(name))?;
-        if let Some(renamed) = deed::landed() {
+        if let Some(renamed) = intent::inherited_files() {
+            // After an update at an owner, the asker does this in a transaction of its own.
+            _ = Box::pin(self.stamp_change(renamed.moved)).await;
             return Ok(renamed);
         }
         let mut refused = None;
@@ -72,16 +66,23 @@ impl Fs {
         }
     }
 
+    async fn stamp_change(&self, file: FileId) -> Result<()> {
+        let (locked, space) = (self.exclusive(file).await?, Reservation::empty(&self.pool));
+        self.write_back(&locked).await?;
+        let mut edit = Edit::new(self, &locked, &space).owed();
+        edit.fields().changed = now();
+        self.commit([edit]).await.map(drop)
+    }
+
     async fn rename_within_quota(
         &self,
         names: Names<'_>,
-        (rule, whiteout): Leaving,
+        rule: Rename,
         caller: &dyn Caller,
     ) -> Result<Renamed> {
         let began = env::now();
         self.with_space(async |space| {
-            // No owner can be asked for a whiteout, so the directories are fetched.
-            let mut tries = if whiteout.is_some() { TRIES_MAX } else { 0 };
+            let mut tries = 0;
             loop {
                 let renamed = match self.owners_of(names, tries).await? {
                     [None, None] => {
@@ -92,14 +93,13 @@ impl Fs {
                         let origin =
                             Origin { forwarded: None, began, insists: tries >= TRIES_MAX, borrows: false };
                         let here = async |it: &Provisional<'_>| {
-                            self.rename_here(it, names, (rule, whiteout), caller, space, origin).await
+                            self.rename_here(it, names, rule, caller, space, origin).await
                         };
                         match self.provisionally(here).await {
                             Err(Error::Contended) => None,
                             renamed => Some(renamed?),
                         }
                     }
-                    _ if whiteout.is_some() => None,
                     owners => {
                         Box::pin(self.rename_through(owners, names, rule, caller, space, &mut tries)).await?
                     }
@@ -108,6 +108,9 @@ impl Fs {
                     return Ok(renamed);
                 }
                 tries += 1;
+                if (2..TRIES_MAX).contains(&tries) && self.moves_directory(names) {
+                    env::sleep((began.elapsed() / 4).min(BACK_OFF_MAX)).await;
+                }
             }
         })
         .await
@@ -117,9 +120,9 @@ impl Fs {
     async fn owners_of(&self, names: Names<'_>, tries: u32) -> Result<[Option<NodeId>; 2]> {
         let [from_dir, to_dir] = names.map(|(dir, _)| dir);
         // An owner that moves a directory takes both parents, so to fetch the other one here would be in vain.
-        let is_enough = |owners: [Option<NodeId>; 2]| {
-            tries < TRIES_MAX && owners != [None; 2] && self.moves_directory(names)
-        };
+        // But once a try has failed, two owners may be taking them from each other, and the call must choose between those.
+        let is_enough =
+            |owners: [Option<NodeId>; 2]| tries == 0 && owners != [None; 2] && self.moves_directory(names);
         let known = [from_dir, to_dir].map(|dir| self.known_owner(dir));
         if is_enough(known) {
             return Ok(known);
@@ -214,29 +217,18 @@ impl Fs {
         self.forward((dir, owner), &call, caller, tries).await
     }
 
-    async fn new_whiteout<'a>(
-        &'a self,
-        dir: &Shared,
-        new: NewFile<'_>,
-        caller: &dyn Caller,
-        space: &'a Reservation,
-    ) -> Result<(Target, Box<Edit<'a>>)> {
-        let edit = self.new_inode(dir.id, &Description::of(self, dir).await?, new, caller, space).await?;
-        Ok((Target { file: edit.file(), kind: new.kind }, Box::new(edit)))
-    }
-
     /// Renames in one transaction here, for this node or another.
     pub(super) async fn rename_here(
         &self,
         provisional: &Provisional<'_>,
         names: Names<'_>,
-        (rule, whiteout): Leaving,
+        rule: Rename,
         caller: &dyn Caller,
         space: &Reservation,
         origin: Origin,
     ) -> Result<Renamed> {
         let scope = self.lock_names(provisional, names, origin).await?;
-        self.rename_locked(&scope, names, (rule, whiteout), caller, space, origin.forwarded).await
+        self.rename_locked(&scope, names, rule, caller, space, origin.forwarded).await
     }
 
     /// The same under a `scope` of those names.
@@ -245,7 +237,7 @@ impl Fs {
         &self,
         scope: &Scope<2>,
         names: Names<'_>,
-        (rule, whiteout): Leaving,
+        rule: Rename,
         caller: &dyn Caller,
         space: &Reservation,
         forwarded: Option<(CallId, Order)>,
@@ -283,6 +275,7 @@ impl Fs {
         let labels = [from_dir, to_dir].map(|dir| scope.inode(dir).fields().handed_down());
         for target in [Some(moved), swapped].into_iter().flatten() {
             self.quotas.check_rename(target.file, &scope.inode(target.file).fields(), labels)?;
+            self.expect_turn(scope.inode(target.file), caller, forwarded.map(|(id, _)| id.asker)).await?;
         }
         let mut keeping = Keeping { tree: None, age: self.age_of_vacant(to_dir, to) };
         if let (Rename::Replace, Some(replaced)) = (rule, other) {
@@ -302,16 +295,10 @@ impl Fs {
             self.write_back(scope.inode(target.file)).await?;
         }
 
-        let whiteout = match whiteout {
-            Some(new) => Some(Box::pin(self.new_whiteout(scope.inode(from_dir), new, caller, space)).await?),
-            None => None,
-        };
-        let born = whiteout.as_ref().map(|(target, _)| *target);
-        let left = born.or(swapped);
         let time = now();
         let edit = |file| Edit::new(self, scope.inode(file), space);
         let mut edits = vec![edit(from_dir)];
-        edits[0].set_entry(from, left, time).await?;
+        edits[0].set_entry(from, swapped, time).await?;
         edits.extend((to_dir != from_dir).then(|| edit(to_dir)));
         edits.last_mut().expect("there is one").set_entry(to, Some(moved), time).await?;
         for (target, parent) in [(Some(moved), to_dir), (swapped, from_dir)] {
@@ -336,11 +323,9 @@ impl Fs {
             edits[usize::from(to_dir != from_dir)].keep_for_paths(tree);
             edits.push(edit);
         }
-        edits.extend(whiteout.map(|(_, edit)| *edit));
         failpoint("fs.rename.before_commit").await;
         self.commit_call(forwarded, &scope.inodes, edits, renamed).await?;
-        drop(born.map(|whiteout| self.newborn(whiteout.file)));
-        self.directories.hints.note(from_dir, from, left);
+        self.directories.hints.note(from_dir, from, swapped);
         self.directories.hints.note(to_dir, to, Some(moved));
         failpoint("fs.rename.after_commit").await;
         Ok(renamed)

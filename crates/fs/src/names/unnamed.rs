@@ -5,7 +5,7 @@
 //! Its `parent` is the directory that it was made in, whose label it follows.
 
 use super::owner::Description;
-use crate::inode::txn::{Fate, Role};
+use crate::inode::txn::Fate;
 use crate::{Attr, Caller, FileId, Fs, Handle, NewFile, Result};
 
 impl Fs {
@@ -27,7 +27,7 @@ impl Fs {
             let mut edit = self.new_inode(dir, &description, new, caller, space).await?;
             let file = edit.file();
             (edit.fields().links, edit.fate, edit.remover) = (0.into(), Fate::Listed, Some(caller.uid()));
-            (edit.fields().parent, edit.role) = (dir, Some(Role::Prepares));
+            edit.fields().parent = dir;
             self.commit([edit]).await?;
             let locked = self.newborn(file);
             let handle = self.handle(&locked);

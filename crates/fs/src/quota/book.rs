@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use allmend_cluster::View;
 use allmend_env::{self as env, Instant};
+use allmend_format::NodeId;
 use allmend_format::quota::QuotaId;
-use allmend_format::{NodeId, Protocols};
 use futures::future::join_all;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -24,8 +24,12 @@ use tokio::sync::Mutex;
 
 use super::Quotas;
 use super::poll::{Answers, FRESH, QuotaShare, Told, is_silent};
-use crate::peers::{QUOTA_SHARE, QUOTA_STIRRED, QUOTA_SUM, QUOTA_WITNESS, encode};
+use crate::peers::{Channel, Question, encode};
 use crate::{Error, Result};
+
+const QUOTA_SUM: Question<SumWanted, Option<QuotaShare>> = Question::new(Channel::QuotaSum);
+const QUOTA_SHARE: Question<(QuotaId, Depth), Report> = Question::new(Channel::QuotaShare);
+const QUOTA_WITNESS: Question<(QuotaId, Told), ()> = Question::new(Channel::QuotaWitness);
 
 /// Among so few members, each polls for itself at no greater cost.
 const POLLERS_MAX: usize = 8;
@@ -49,7 +53,7 @@ pub(super) enum Depth {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Question {
+struct SumWanted {
     quota: QuotaId,
     depth: Depth,
     table_version: u64,
@@ -69,7 +73,7 @@ struct Report {
 #[derive(Default)]
 pub(super) struct Books {
     books: RefCell<FxHashMap<QuotaId, Rc<Book>>>,
-    /// A view in which all must poll for themselves, since a member is too old or the treasurer lacks the quota file.
+    /// A view in which all must poll for themselves, since the treasurer lacks the quota file.
     closed_in: Cell<u64>,
 }
 
@@ -115,14 +119,14 @@ impl Quotas {
             _ = cluster.views().wait_for(|view| !is_silent(view, cluster.me())).await;
             let view = cluster.view();
             let (treasurer, share) = (self.treasurer(&view)?, self.with_account(quota, |it| it.share())?);
-            let question = Question {
+            let question = SumWanted {
                 quota,
                 depth,
                 table_version: self.table().version,
                 share,
                 told: self.to_tell(quota),
             };
-            match self.hear_since(Protocols::QUOTA_BOOKS, treasurer, QUOTA_SUM, &question).await {
+            match self.unless_silent(treasurer, self.volume.ask(treasurer, QUOTA_SUM, &question)).await {
                 Some(Some(sum)) => return Some(sum),
                 // If it is silent, or is no longer the treasurer, that view is over.
                 _ => self.books.closed_in.update(|it| it.max(view.number)),
@@ -139,7 +143,7 @@ impl Quotas {
             let own = active.partition_point(|node| *node < cluster.me());
             let witnesses =
                 (1..=WITNESSES).map(|it| active[(own + it * active.len() / (WITNESSES + 1)) % active.len()]);
-            let tell = |node| self.hear_since::<()>(Protocols::QUOTA_BOOKS, node, QUOTA_WITNESS, &news);
+            let tell = |node| self.unless_silent(node, self.volume.ask(node, QUOTA_WITNESS, &news));
             tokio::select! {
                 biased;
                 _ = join_all(witnesses.map(tell)) => {}
@@ -159,7 +163,7 @@ impl Quotas {
         self.volume.serve_from(this.clone(), QUOTA_WITNESS, async |quotas, from, (quota, told)| {
             quotas.others.note(from, quota, told)
         });
-        self.volume.cluster.on_message(QUOTA_STIRRED, move |from, news| {
+        self.volume.cluster.on_message(Channel::QuotaStirred, move |from, news| {
             if let Some((quotas, quota)) = this.upgrade().zip(postcard::from_bytes::<QuotaId>(&news).ok())
                 && let Some(book) = quotas.books.books.borrow().get(&quota)
             {
@@ -169,8 +173,8 @@ impl Quotas {
     }
 
     /// The treasurer's answer. `None` if this node keeps no books in its view.
-    async fn sum_for(&self, asker: NodeId, question: Question) -> Option<QuotaShare> {
-        let (Question { quota, depth, table_version, share, told }, came) = (question, env::now());
+    async fn sum_for(&self, asker: NodeId, question: SumWanted) -> Option<QuotaShare> {
+        let (SumWanted { quota, depth, table_version, share, told }, came) = (question, env::now());
         self.others.note(asker, quota, told);
         while self.table().version < table_version && came.elapsed() < TABLE_PATIENCE {
             env::sleep(TABLE_POLL).await;
@@ -191,8 +195,7 @@ impl Quotas {
         let entry = entries.answers.entry(asker.slot).or_insert_with(|| vec![None])[0].get_or_insert(share);
         entry.ceiling = entry.ceiling.max(share.ceiling);
 
-        let is_older = |node| cluster.protocol_with(node).is_some_and(|it| it < Protocols::QUOTA_BOOKS);
-        if self.table().version < table_version || view.members.iter().any(|member| is_older(member.node)) {
+        if self.table().version < table_version {
             self.books.closed_in.update(|it| it.max(view.number));
         }
         let sum = self.add_up_but_for(asker.slot, &[quota], &entries.answers).await[0];
@@ -206,7 +209,7 @@ impl Quotas {
         let asked =
             self.volume.members().into_iter().filter(|node| depth > Depth::Recent || stirred.contains(node));
         let ask = async |node| {
-            (node, self.hear_since(Protocols::QUOTA_BOOKS, node, QUOTA_SHARE, &(quota, depth)).await)
+            (node, self.unless_silent(node, self.volume.ask(node, QUOTA_SHARE, &(quota, depth))).await)
         };
         for (node, report) in join_all(asked.map(ask)).await {
             let Some(Report { share, hearsay }) = report else {
@@ -231,7 +234,7 @@ impl Quotas {
                 .view()
                 .active()
                 .take(1)
-                .for_each(|first| cluster.send(first, QUOTA_STIRRED, encode(&quota)));
+                .for_each(|first| cluster.send(first, Channel::QuotaStirred, encode(&quota)));
         };
         self.accounts.borrow_mut().promises.insert(quota, Box::new(tell));
         let (share, mut hearsay) = (self.with_account(quota, |it| it.share()), self.hearsay(quota));

@@ -8,20 +8,22 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_cluster::{Channel, Standing, View};
+use allmend_cluster::{Standing, View};
 use allmend_env::{self as env, Instant};
 use allmend_format::quota::{Amount, QuotaId};
-use allmend_format::{BlockKind, NodeId, Protocols, Slot};
+use allmend_format::{BlockKind, NodeId, Slot};
 use futures::future::join_all;
 use rustc_hash::FxHashMap;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Quotas;
 use super::book::Depth;
 use super::table::QuotaTable;
-use crate::peers::QUOTA_POLL;
+use crate::peers::{Channel, Question};
+use crate::volume::NoAnswer;
 use crate::{Error, Result};
+
+const QUOTA_POLL: Question<Poll, Answer> = Question::new(Channel::QuotaPoll);
 
 /// A member that takes longer than this to answer is checked on.
 const PATIENCE: Duration = Duration::from_millis(50);
@@ -245,13 +247,11 @@ impl Quotas {
         }
     }
 
-    /// The answer of `node`. `None` if it is silent, has gone, or does not speak this `version`.
-    pub(super) async fn hear_since<A: DeserializeOwned>(
+    /// Waits for the `answer` of `node`. `None` if that is silent or gives none, and its use must be estimated.
+    pub(super) async fn unless_silent<A>(
         &self,
-        version: u16,
         node: NodeId,
-        channel: Channel,
-        question: &impl Serialize,
+        answer: impl Future<Output = Result<A, NoAnswer>>,
     ) -> Option<A> {
         let mut views = self.volume.cluster.views();
         let check_on = async {
@@ -263,7 +263,7 @@ impl Quotas {
         // The question goes out even to a silent node, so that it knows this one's use if it comes back.
         tokio::select! {
             biased;
-            answer = self.volume.ask_since(version, node, channel, question) => answer.ok(),
+            answer = answer => answer.ok(),
             _ = views.wait_for(|view| is_silent(view, node)) => {
                 env::reached("a poll did without a silent node");
                 None
@@ -275,7 +275,7 @@ impl Quotas {
     /// The shares of `node`. `None` if it is silent or has gone.
     async fn hear(&self, node: NodeId, poll: &Poll) -> Option<Vec<Option<QuotaShare>>> {
         let Answer { shares, hearsay } =
-            self.hear_since(Protocols::SPOKEN.oldest, node, QUOTA_POLL, poll).await?;
+            self.unless_silent(node, self.volume.ask(node, QUOTA_POLL, poll)).await?;
         let mut told = self.others.told.borrow_mut();
         for ((quota, _), share) in poll.used.iter().zip(&shares) {
             told.extend(share.map(|share| ((node, *quota), share.used.into())));

@@ -21,6 +21,9 @@ use crate::{Error, Lock, Result};
 /// How many headers are read at a time in the search for a group with room.
 const SCAN_GROUPS: u32 = 64;
 
+/// How many groups are drawn at most, in choosing where that search begins.
+const DRAWS_MAX: usize = 8;
+
 /// With how many groups a node trades side by side.
 const TRADES_AT_ONCE: usize = 16;
 
@@ -65,6 +68,9 @@ impl Allocator {
         mut tries: usize,
         wanted: impl Fn() -> u64,
     ) -> Result<()> {
+        if self.superblock.luns() > 1 && wanted() > 0 {
+            self.draw_home_group().await?;
+        }
         let (first, groups) = (self.pool.home_group.get().0, self.superblock.open_groups);
         for batch in batches(first..groups).chain(batches(0..first)) {
             if wanted() == 0 || tries == 0 {
@@ -75,6 +81,20 @@ impl Allocator {
                 tries -= 1;
                 self.pool.home_group.set(id);
                 self.borrow_from(id, Busy::Skip, piece_blocks, |_| wanted()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Has the search begin at a random group, the likelier the emptier. So each LUN gets new data by its share of the free
+    /// space, even one that was added later.
+    async fn draw_home_group(&self) -> Result<()> {
+        for _ in 0..DRAWS_MAX {
+            let id = GroupId((env::random() % u64::from(self.superblock.open_groups)) as u32);
+            self.pool.home_group.set(id);
+            let free = self.read_headers(id.0..id.0 + 1).await?[0].1.unwrap_or(0);
+            if env::random() % self.superblock.group_space(id).blocks < free {
+                break;
             }
         }
         Ok(())

@@ -26,6 +26,7 @@ mod tend;
 mod thin;
 mod trade;
 mod treasurer;
+mod unanswered;
 mod unmap;
 mod usage;
 mod waiters;
@@ -90,14 +91,13 @@ pub(crate) trait Files {
 }
 
 impl Allocator {
-    pub(crate) fn new(volume: Volume, files: Weak<dyn Files>) -> Rc<Self> {
+    pub(crate) fn new(volume: Rc<Volume>, files: Weak<dyn Files>) -> Rc<Self> {
         let (superblock, slot) = (&volume.superblock, volume.cluster.me().slot);
         // All pools together hold a small part of the volume, and each slot starts in groups of its own.
         let pool_blocks =
             (superblock.space_blocks() / u64::from(superblock.slots) / 64).clamp(64, 2 * BITMAP_BLOCKS);
         let home_group = GroupId(superblock.open_groups * u32::from(slot.0) / u32::from(superblock.slots));
         let ledger = RefCell::new(Ledger::unread(superblock, slot));
-        let volume = Rc::new(volume);
         Rc::new_cyclic(|this: &Weak<Self>| Self {
             quotas: Quotas::new(volume.clone(), this.clone()),
             this: this.clone(),

@@ -25,6 +25,7 @@ use super::groups::{Busy, is_stalled};
 use super::lock_waits::without_file_locks;
 use super::reprieve::Reprieves;
 use super::spared::Spared;
+use super::unanswered::Unanswered;
 use super::{Ledger, Prize};
 use crate::quota::Sweep;
 use crate::{Error, Interrupt, Lock, Result};
@@ -60,6 +61,7 @@ pub(crate) struct Orphans {
     /// Admits the tasks that fetch the locks which a sweep did not have.
     fetches: Semaphore,
     pub spared: Spared,
+    pub unanswered: Unanswered,
     pub reprieves: Rc<Reprieves>,
 }
 
@@ -76,6 +78,7 @@ impl Default for Orphans {
             nameless,
             in_doubt,
             spared,
+            unanswered: Unanswered::default(),
             reprieves,
             fetches: Semaphore::new(SWEEP_WIDTH),
         }
@@ -138,6 +141,11 @@ impl Orphans {
         self.in_doubt.borrow().contains(&file)
     }
 
+    /// Whether `file` is kept for a reason that a full quota would end.
+    pub(crate) fn would_yield_to_quota(&self, file: FileId) -> bool {
+        self.spared.would_yield(file) || self.unanswered.keeps(file)
+    }
+
     fn pop(&self, due_by: Instant) -> Option<(FileId, Duration)> {
         let mut queue = self.queue.borrow_mut();
         let ((_, file), waited) = queue.first_entry().filter(|first| first.key().0 <= due_by)?.remove_entry();
@@ -164,7 +172,7 @@ pub(crate) enum Outcome {
     Progress,
     /// It is open somewhere.
     InUse,
-    /// It may be (see [`Orphans::is_in_doubt`]), or may be again soon (see `spared`).
+    /// It may be (see [`Orphans::is_in_doubt`]), or may be again soon (see `spared`), or be held unopened (see `unanswered`).
     InDoubt,
     /// Its notes for the trash are about to be filed.
     Unfiled,
@@ -177,6 +185,7 @@ pub(crate) enum Outcome {
 impl Sweep for Allocator {
     fn hurry(&self, file: FileId) {
         self.orphans.spared.yield_to_quota(file);
+        self.orphans.unanswered.give_up(file);
         self.orphans.schedule(file, Duration::ZERO);
     }
 }
@@ -295,7 +304,7 @@ impl Allocator {
         // Whoever waits for its part of a quota is about to get that.
         if !matches!(outcome, Ok(Outcome::Unfiled | Outcome::Reprieved)) {
             match outcome {
-                Ok(Outcome::InDoubt) if self.orphans.spared.would_yield(file) => {
+                Ok(Outcome::InDoubt) if self.orphans.would_yield_to_quota(file) => {
                     self.quotas.left_until_hurried(file)
                 }
                 _ => self.quotas.swept(file),
@@ -309,7 +318,10 @@ impl Allocator {
         };
         match outcome {
             Ok(Outcome::InUse) => self.orphans.spared.note_open(file),
-            Ok(Outcome::Done) => self.orphans.spared.forget(file),
+            Ok(Outcome::Done) => {
+                self.orphans.spared.forget(file);
+                self.orphans.unanswered.forget(file);
+            }
             _ => {}
         }
         match is_left {

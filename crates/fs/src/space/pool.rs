@@ -307,12 +307,12 @@ impl Reservation {
     }
 
     /// Brings it as near to `blocks` as the pool allows.
-    pub(super) fn approach(&self, blocks: u64) {
+    pub fn approach(&self, blocks: u64) {
         self.resize(blocks.min(self.blocks.get() + self.pool.spare_blocks()));
     }
 
     /// Moves `blocks`, which this must have, to a new reservation.
-    pub(super) fn split_off(&self, blocks: u64) -> Self {
+    pub fn split_off(&self, blocks: u64) -> Self {
         let part = Self::empty(&self.pool);
         self.transfer(blocks, &part);
         part

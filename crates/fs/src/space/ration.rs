@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use allmend_format::GroupId;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 /// Names a waiting call on its node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,13 +36,7 @@ pub(super) struct Report {
     /// Groups whose headers offer what it could not get.
     pub damaged_groups: Vec<GroupId>,
     /// For how many rounds it has been waiting for a file's lock, behind which there may be space.
-    #[serde(deserialize_with = "unless_absent")]
     pub lock_wait_rounds: Option<u32>,
-}
-
-/// Reads a last field, which an earlier release does not send.
-fn unless_absent<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u32>, D::Error> {
-    Ok(Option::deserialize(from).unwrap_or_default())
 }
 
 /// What a round decides for one want.
@@ -67,7 +61,6 @@ pub(super) struct Ration {
     /// Whether some wants go without. No node may then search the groups by itself.
     pub is_scarce: bool,
     /// The longest wait for a lock that any node has reported.
-    #[serde(deserialize_with = "unless_absent")]
     pub lock_wait_rounds: Option<u32>,
 }
 
@@ -177,13 +170,6 @@ mod tests {
         let stock = Stock { groups: vec![(GroupId(0), in_groups)], is_complete: true, owed_blocks_max };
         let Plan { rations, donors } = share_out(&stock, &reports);
         (rations.iter().map(|ration| ration.shares[0].1).collect(), donors)
-    }
-
-    #[test]
-    fn a_report_of_an_earlier_release_is_understood() {
-        let sent = crate::peers::encode(&Report { kept_blocks: 7, ..Report::default() });
-        let read: Report = postcard::from_bytes(&sent[..sent.len() - 1]).unwrap();
-        assert_eq!((read.kept_blocks, read.lock_wait_rounds), (7, None));
     }
 
     #[test]

@@ -28,8 +28,11 @@ use super::adopt::Left;
 use super::groups::{Busy, is_stalled};
 use super::lock_waits::without_file_locks;
 use super::ration::{Plan, Ration, Report, Share, Stock, share_out};
-use crate::peers::{RATION, RECLAIM};
+use crate::peers::{Channel, Question};
 use crate::{Error, Lock, Result};
+
+const RECLAIM: Question<Reclaim, Report> = Question::new(Channel::Reclaim);
+const RATION: Question<Ration, ()> = Question::new(Channel::Ration);
 
 /// For this long after it was called in, a node takes no more space than it needs. If space is scarce, it
 /// takes only its ration.
@@ -66,6 +69,11 @@ impl Allocator {
     /// this node's waiters first, and it returns without having led.
     async fn lead_in_turn(&self) -> Result<()> {
         let waiters = &self.pool.waiters;
+        // A round waits for a silent node, so what is kept here only for that one's sake goes first.
+        if self.orphans.unanswered.give_up_all(|file| !file.is_directory()) {
+            let _turn = self.trading_turn().ok_or(Error::Stopped)?;
+            self.free_and_report(Reclaim { keep_blocks_max: u64::MAX }).await?;
+        }
         let mut turn = pin!(self.take_lock(Lock::Shortage.key(), Mode::Exclusive));
         let _turn = loop {
             if !waiters.any_starving() {
@@ -123,7 +131,7 @@ impl Allocator {
 
         let hand_out = async |(node, ration): (&NodeId, &Ration)| match *node == me {
             true => self.take_ration(ration).await,
-            false => _ = self.ask::<()>(*node, RATION, ration).await,
+            false => _ = self.ask(*node, RATION, ration).await,
         };
         join_all(nodes.iter().zip(&rations).map(hand_out)).await;
         let is_scarce = rations.iter().any(|ration| ration.is_scarce);
@@ -187,7 +195,10 @@ impl Allocator {
         if pool.scarce_until.get() != env::Instant::ZERO {
             self.sacrifice(super::spared::Sacrifice::All);
         }
-        let open_orphans = self.sweep_all(Busy::Skip).await.len() as u64;
+        let mut open_orphans = self.sweep_all(Busy::Skip).await.len() as u64;
+        if self.orphans.unanswered.give_up_all(|file| !file.is_directory()) {
+            open_orphans = self.sweep_all(Busy::Skip).await.len() as u64;
+        }
         // Taken before the quarantine ends, so that what a task has freed is counted if the task is not.
         let lock_wait_rounds = self.lock_waits.oldest_wait_rounds();
         if !self.is_trading() {

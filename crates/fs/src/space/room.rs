@@ -11,6 +11,7 @@
 use std::time::Duration;
 
 use allmend_env as env;
+use allmend_format::FileId;
 
 use super::Allocator;
 use super::groups::{Busy, is_stalled};
@@ -107,6 +108,7 @@ impl Allocator {
             let is_full = || is_full_with(self.ledger.borrow().orphans());
             self.sacrifice(Sacrifice::Unpinned);
             self.sweep_all(Busy::Skip).await;
+            self.thin_out_unanswered().await;
             let mut left = if is_full() { self.sweep_all(Busy::Wait).await } else { Vec::new() };
             let kept = self.ledger.borrow().share(OPEN_ORPHANS_MAX / 2);
             for which in [Sacrifice::PinnedBeyond(kept), Sacrifice::All] {
@@ -133,6 +135,17 @@ impl Allocator {
             }
         }
         self.room_to_free().await
+    }
+
+    /// Keeps the files that a silent node may hold from bringing their remover to his limit, where his next ones would lose
+    /// their grace. A directory is far likelier to be held unopened than any other file, so those go last.
+    async fn thin_out_unanswered(&self) {
+        for wanted in [|file: FileId| !file.is_directory(), |_| true] {
+            let is_tight = self.ledger.borrow().orphans() > self.ledger.borrow().share(OPEN_ORPHANS_MAX / 2);
+            if is_tight && self.orphans.unanswered.give_up_all(wanted) {
+                self.sweep_all(Busy::Skip).await;
+            }
+        }
     }
 
     /// Lets time pass before the next sweep, and more of it while a member is silent. Fails if one cannot be recovered.

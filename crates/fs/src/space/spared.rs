@@ -158,7 +158,7 @@ impl Allocator {
     }
 
     /// Whether a node that may yet get a successor can have heard of `file`.
-    pub(crate) fn may_interest_a_successor(&self, file: FileId) -> bool {
+    fn may_interest_a_successor(&self, file: FileId) -> bool {
         // Its lock, or the answer that it is closed, has brought along the view in which that node ended.
         self.notice_deaths();
         let spared = &self.orphans.spared;

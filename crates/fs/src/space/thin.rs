@@ -19,7 +19,6 @@ use bytes::Bytes;
 use tokio::sync::Notify;
 
 use super::Allocator;
-use crate::peers::{FULL, ROOM};
 use crate::{Error, Result};
 
 /// How often the others are told that the disk is full, and for how long they believe it.
@@ -76,7 +75,7 @@ impl Allocator {
         loop {
             self.journal.disk_full().await;
             if !self.pool.full_elsewhere.was_heard_within(TELL_EVERY) {
-                self.send_to_others(FULL);
+                self.send_to_others(Channel::Full);
             }
             env::sleep(TELL_EVERY).await;
         }
@@ -133,21 +132,25 @@ impl Allocator {
     /// Has every node unmap a part of its reserve.
     pub(crate) fn ask_for_room_on_disk(&self) {
         self.journal.share_reserve();
-        self.send_to_others(ROOM);
+        self.send_to_others(Channel::Room);
+    }
+
+    /// Keeps a reserve, and listens for the nodes that find the disk full.
+    pub(crate) fn hear_of_full_disk(&self) {
+        self.journal.keep_reserve();
+        let allocator = self.this.clone();
+        self.cluster.on_message(Channel::Room, move |_, _| {
+            _ = allocator.upgrade().inspect(|allocator| allocator.journal.share_reserve())
+        });
+        let allocator = self.this.clone();
+        self.cluster.on_message(Channel::Full, move |_, _| {
+            _ = allocator.upgrade().inspect(|allocator| allocator.hear_that_disk_is_full())
+        });
     }
 
     /// Has the journal keep a reserve and share it, and asks for the others' when it is used up. Runs for as long as the
     /// node does.
     pub(crate) async fn share_reserves(self: Rc<Self>) {
-        self.journal.keep_reserve();
-        let allocator = self.this.clone();
-        self.cluster.on_message(ROOM, move |_, _| {
-            _ = allocator.upgrade().inspect(|allocator| allocator.journal.share_reserve())
-        });
-        let allocator = self.this.clone();
-        self.cluster.on_message(FULL, move |_, _| {
-            _ = allocator.upgrade().inspect(|allocator| allocator.hear_that_disk_is_full())
-        });
         tokio::select! {
             biased;
             _ = self.ask_while_starved() => {}

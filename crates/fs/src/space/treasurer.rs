@@ -8,13 +8,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{self as env, random};
-use allmend_format::{NodeId, Protocols};
+use allmend_format::NodeId;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
 
 use super::Allocator;
 use super::usage::Totals;
-use crate::peers::{SETTLED, encode};
+use crate::peers::{Channel, encode};
 
 /// A node's totals have settled once they have stood still for this long, and for up to as long again. The random part
 /// keeps all from calling a new treasurer at once.
@@ -52,11 +52,9 @@ impl Allocator {
             if state() != before {
                 continue;
             }
-            let is_older =
-                |node| self.cluster.protocol_with(node).is_some_and(|it| it < Protocols::TREASURERS);
             let tell = |totals: Option<Totals>| {
-                if let Some(treasurer) = before.0.filter(|it| !is_older(*it)) {
-                    self.cluster.send(treasurer, SETTLED, encode(&totals));
+                if let Some(treasurer) = before.0 {
+                    self.cluster.send(treasurer, Channel::Settled, encode(&totals));
                 }
             };
             tell(before.1);
@@ -75,7 +73,7 @@ impl Allocator {
 
     pub(super) fn hear_promises(&self) {
         let this = self.this.clone();
-        self.cluster.on_message(SETTLED, move |from, news| {
+        self.cluster.on_message(Channel::Settled, move |from, news| {
             let Some(this) = this.upgrade() else { return };
             let (census, totals) =
                 (&this.census, postcard::from_bytes::<Option<Totals>>(&news).ok().flatten());

@@ -8,15 +8,18 @@ use std::time::Duration;
 
 use allmend_device::Disk;
 use allmend_env::{self as env, Instant};
-use allmend_format::{BLOCK_BYTES, Block, NodeId, Protocols, Slot, Superblock};
+use allmend_format::{BLOCK_BYTES, Block, NodeId, Slot, Superblock};
 use futures::future::join_all;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::Allocator;
 use super::treasurer::Promises;
-use crate::peers::{SUM, TOTALS};
+use crate::peers::{Channel, Question};
 use crate::{Result, Usage, read_superblock};
+
+const TOTALS: Question<(), Option<Totals>> = Question::new(Channel::Totals);
+const SUM: Question<(), Option<(Totals, Duration)>> = Question::new(Channel::Sum);
 
 /// How long the other nodes' figures are reused, and how long one is waited for.
 const FRESH: Duration = Duration::from_millis(100);
@@ -112,7 +115,7 @@ impl Allocator {
     /// The sum for all other slots, and its age. Failing that, whom this node is to ask for itself.
     async fn ask_treasurer(&self) -> Result<(Totals, Duration), Asks> {
         let treasurer = self.first_member().filter(|it| *it != self.cluster.me()).ok_or(Asks::Members)?;
-        let ask = self.ask_since::<Option<_>>(Protocols::TREASURERS, treasurer, SUM, &());
+        let ask = self.ask(treasurer, SUM, &());
         // If all turned to each other whenever the treasurer is slow, they would make it slower.
         env::timeout(2 * FRESH, ask).await.map_err(|_| Asks::Nobody)?.ok().flatten().ok_or(Asks::Members)
     }

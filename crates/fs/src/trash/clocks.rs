@@ -11,7 +11,7 @@ use allmend_env::{self as env, Instant};
 use allmend_format::inode::{Inode, Time};
 use allmend_format::item::CONTENT;
 use allmend_format::trash::{BinClock, Stamp};
-use allmend_format::{FileId, NodeId, Protocols, Slot};
+use allmend_format::{FileId, NodeId, Slot};
 use rustc_hash::FxHashMap;
 
 use super::job::system_time;
@@ -33,19 +33,16 @@ pub(super) struct Clocks {
     /// Of this node's readings, the one that is furthest ahead.
     own: Cell<Option<Reading>>,
     others: RefCell<FxHashMap<Slot, Answer>>,
-    /// When the volume was made, once that has been needed.
-    pub volume_made: Cell<Option<SystemTime>>,
     /// What each bin has stored, and when this node first saw that.
     bins: RefCell<FxHashMap<FileId, (BinClock, Instant)>>,
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Answer {
+struct Answer {
     node: NodeId,
     /// Its [`Clocks::own`], and its time of day.
-    pub times: Option<(SystemTime, SystemTime)>,
-    pub asked: Instant,
-    pub heard: Instant,
+    times: Option<(SystemTime, SystemTime)>,
+    asked: Instant,
 }
 
 impl Clocks {
@@ -58,13 +55,8 @@ impl Clocks {
         ahead.map_or(present, |ahead| ahead.max(present))
     }
 
-    /// The nodes that have been asked, whether or not they are still there.
-    pub fn asked(&self) -> Vec<NodeId> {
-        self.others.borrow().values().map(|it| it.node).collect()
-    }
-
     /// What `node` said when it was last asked.
-    pub fn last_answer(&self, node: NodeId) -> Option<Answer> {
+    fn last_answer(&self, node: NodeId) -> Option<Answer> {
         self.others.borrow().get(&node.slot).copied().filter(|it| it.node == node)
     }
 
@@ -111,7 +103,7 @@ impl Fs {
         self.time_of(file.creator()?).await?.duration_since(system_time(born)).ok()
     }
 
-    pub(super) async fn time_of(&self, node: NodeId) -> Option<SystemTime> {
+    async fn time_of(&self, node: NodeId) -> Option<SystemTime> {
         let clocks = &self.trash.clocks;
         if node == self.cluster.me() {
             return Some(clocks.own());
@@ -120,9 +112,9 @@ impl Fs {
             Some(answer) => answer,
             None if self.cluster.view().standing(node) != Some(Standing::Active) => return None,
             None => {
-                let (asked, ask) = (env::now(), self.ask_since(Protocols::CLOCKS, node, CLOCK, &()));
+                let (asked, ask) = (env::now(), self.ask(node, CLOCK, &()));
                 let times = env::timeout(PATIENCE, ask).await.ok().and_then(Result::ok);
-                let answer = Answer { node, times, asked, heard: env::now() };
+                let answer = Answer { node, times, asked };
                 clocks.others.borrow_mut().insert(node.slot, answer);
                 answer
             }

@@ -47,6 +47,7 @@ impl Fs {
         loop {
             let Some(turn) = self.background_turn() else { return };
             self.trash.vacated.forget_old();
+            self.forget_vanished_notes();
             self.trash.clocks.own();
             let has_expired =
                 self.expire_some().await.inspect_err(|error| tracing::debug!("tending the trash: {error}"));

@@ -16,6 +16,7 @@ use allmend_locks::{Guard, Mode};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 
+use super::latest::past_all;
 use crate::inode::now;
 use crate::inode::txn::Edit;
 use crate::peers::FILE_NOTES;
@@ -49,11 +50,16 @@ impl Fs {
     pub(crate) async fn file_notes(self: Rc<Self>) {
         loop {
             self.trash.noted.notified().await;
-            env::sleep(GATHER).await;
+            futures::join!(self.share_time(), env::sleep(GATHER));
             let Some(_turn) = self.background_turn() else { return };
-            if let Err(error) = self.file_notes_of(self.trash.unfiled.take(), IfBusy::LeaveToSweep).await {
-                tracing::debug!("filing removals in the trash: {error}");
-            }
+            self.file_fresh_notes().await;
+        }
+    }
+
+    /// A node that leaves does this too, since nothing else would show the others how late its removals are dated.
+    pub(crate) async fn file_fresh_notes(&self) {
+        if let Err(error) = self.file_notes_of(self.trash.unfiled.take(), IfBusy::LeaveToSweep).await {
+            tracing::debug!("filing removals in the trash: {error}");
         }
     }
 
@@ -163,17 +169,15 @@ impl Fs {
         self.resolve_by_looking(&locked).await?;
         self.before_noting(&locked).await;
         let mut edit = Edit::new(self, &locked, space);
-        let note = edit.take_note().await?;
+        let note = edit.take_note().await?.map(|note| self.to_record(file, note));
         edit.unlist_if_done();
         let locked_bin = match bin {
             Ok(bin) => self.lock_bin(bin).await,
             Err(error) => Err(error),
         };
-        let recording = match (&locked_bin, note) {
+        let recording = match (&locked_bin, &note) {
             (_, None) => Ok(None),
-            (Ok(bin), Some(note)) => {
-                self.record(Edit::new(self, bin, space), Removal { file, ..note }).await.map(Some)
-            }
+            (Ok(bin), Some(note)) => self.record(Edit::new(self, bin, space), note).await.map(Some),
             (Err(error), _) => Err(error.clone()),
         };
         // The note stays, and the sweep has it tried again.
@@ -182,19 +186,22 @@ impl Fs {
         edit.add_records(recording.is_some().into());
         failpoint("fs.trash.before_filing").await;
         self.commit(Vec::from_iter([edit].into_iter().chain(recording))).await?;
+        if !locked.fields().has(Flag::Noted) {
+            self.trash.own_notes.forget(file);
+        }
         self.orphans.note_work_done(file, &locked.fields());
         failpoint("fs.trash.after_filing").await;
         Ok(locked.fields().has(Flag::Noted))
     }
 
     /// Adds a record of `removal` to the edit of a `bin`.
-    async fn record<'a>(&self, mut bin: Edit<'a>, removal: Removal) -> Result<Edit<'a>> {
-        let mut stamp = self.trash.clocks.wind(&mut bin, Stamp::at(now().max(removal.time))).await?;
-        while stamp < Stamp::MAX
-            && bin.tree.first(stamp.key(removal.tree)..=stamp.key(removal.tree)).await?.is_some()
-        {
-            stamp = stamp.next();
-        }
+    async fn record<'a>(&self, mut bin: Edit<'a>, removal: &Removal) -> Result<Edit<'a>> {
+        let stamp = self.trash.clocks.wind(&mut bin, Stamp::at(now().max(removal.time))).await?;
+        let keys_from = |stamp: Stamp| stamp.key(removal.tree)..=Stamp::MAX.key(removal.tree);
+        // So the keys show the order of filing, whatever the clocks do.
+        let stamp =
+            past_all(stamp, async |from| Ok(bin.tree.first(keys_from(from)).await?.map(Stamp::in_key)))
+                .await?;
         self.trash.found_empty_at.take();
         bin.insert(stamp.key(removal.tree), &removal.encode()).await?;
         Ok(bin)

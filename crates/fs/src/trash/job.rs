@@ -33,6 +33,9 @@ pub struct TrashQuery {
     pub since: Option<SystemTime>,
     /// Leaves out what was removed then or later.
     pub before: Option<SystemTime>,
+    /// Whether times of day may say which version of a name is the latest.
+    #[serde(default)]
+    pub trusts_clocks: bool,
     /// What to do with the rest.
     pub action: TrashAction,
 }
@@ -90,6 +93,8 @@ pub enum Obstacle {
     Damaged,
     /// A later save has the name, so nothing is missing.
     Replaced,
+    /// Only by comparing clocks could its latest version be told.
+    Unordered,
 }
 
 /// A removed name, and its file.

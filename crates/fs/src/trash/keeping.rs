@@ -58,9 +58,6 @@ impl Fs {
             keeping.tree = (keeping.age >= policy.min_age() || fields.has(Flag::Described)).then_some(tree);
         }
         keeping.tree = keeping.tree.or(of_entries.map(|(tree, _)| tree));
-        if keeping.tree.is_some() {
-            Box::pin(self.consult_witnesses()).await;
-        }
         keeping.tree.and(self.trash.bin_damage.borrow().clone()).map_or(Ok(keeping), Err)
     }
 

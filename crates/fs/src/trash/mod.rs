@@ -16,9 +16,9 @@
 //!
 //! **A bin's lock comes after all others,** and its holder waits for no other.
 
+mod adopted;
 mod bins;
 mod clocks;
-mod dating;
 mod expiry;
 mod filing;
 mod job;
@@ -56,6 +56,7 @@ pub(crate) struct Trash {
     vacated: keeping::Vacated,
     /// The files that may have notes to be filed.
     unfiled: RefCell<Vec<FileId>>,
+    own_notes: adopted::OwnNotes,
     noted: Notify,
     /// How many blocks of expired files some sweep is about to free, and when the last of them expired.
     being_freed: Cell<Option<(u64, Instant)>>,

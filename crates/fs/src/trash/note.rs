@@ -12,8 +12,8 @@ use allmend_format::item::DirEntry;
 use allmend_format::quota::QuotaId;
 use allmend_format::trash::{NOTES, Removal};
 
-use crate::inode::Exclusive;
 use crate::inode::txn::{Edit, Fate};
+use crate::inode::{Exclusive, now};
 use crate::names::Keeping;
 use crate::{Caller, Error, Fs, Result};
 
@@ -46,7 +46,8 @@ impl Fs {
             kind: fields.kind(),
             dir,
             tree,
-            time: self.time_of_removal(),
+            time: now(),
+            is_adopted: false,
             remover: caller.uid(),
             blocks: if is_last { fields.blocks.get().saturating_add(1) } else { 0 },
             name: name.to_vec(),
@@ -55,6 +56,7 @@ impl Fs {
             edit.fields().remember_state(note.time);
         }
         Box::pin(edit.add_note(&note)).await?;
+        self.trash.own_notes.add(&note);
         self.have_filed(file.id);
         Ok(Some(tree))
     }

@@ -65,7 +65,10 @@ impl Search<'_> {
                     Some(known @ (dir, _)) if dir == removal.dir => known,
                     _ => *way.insert((removal.dir, fs.last_opening(removal.dir, uid).await?)),
                 };
-                if system_time(removal.time) < opened
+                // An adopted removal may have come before any opening.
+                let time =
+                    if removal.is_adopted { SystemTime::UNIX_EPOCH } else { system_time(removal.time) };
+                if time < opened
                     && fs.peek(removal.file, Mode::Shared).await?.is_none_or(|(_, it)| it.uid != uid)
                 {
                     continue;

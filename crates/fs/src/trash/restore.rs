@@ -10,7 +10,7 @@ use std::cell::Cell;
 
 use allmend_format::FileId;
 use allmend_format::inode::{FileFlags, FileKind, Inode, Time};
-use allmend_format::trash::{Record, Revival};
+use allmend_format::trash::{Record, Revival, Stamp};
 use allmend_locks::Mode;
 
 use super::job::{Name, Obstacle, Step, TrashAction, TrashEvent, Visit, system_time};
@@ -148,7 +148,12 @@ impl Step<'_> {
         let latest = self.latest(&versions.removed).await?;
         let (mut occupant, mut restored) = (self.occupant(*at, name).await?, None);
         if let (None, Some((record, true))) = (occupant, latest) {
-            match self.put_back(record, *at, name, READ).await? {
+            let outcome =
+                match self.query.trusts_clocks || self.is_surely_latest(record, &versions.removed).await? {
+                    true => self.put_back(record, *at, name, READ).await?,
+                    false => Outcome::Left(Obstacle::Unordered),
+                };
+            match outcome {
                 Outcome::Restored(it) => (occupant, restored) = (Some(it.dir), Some(it)),
                 Outcome::Left(Obstacle::Exists) | Outcome::Gone => {
                     occupant = self.occupant(*at, name).await?
@@ -242,6 +247,22 @@ impl Step<'_> {
             }
         }
         Ok(None)
+    }
+
+    /// Whether the remover of `latest` has filed it after each of the other `versions`, in one bin. Directories are merged, so their order is moot.
+    async fn is_surely_latest(self, latest: &Record, versions: &[Record]) -> Result<bool> {
+        let may_be_later = |other: &&Record| {
+            let (own, others) = (latest.removal.file, other.removal.file);
+            let is_filed_earlier = match other.removal.is_adopted {
+                // Its key is by its filer's clock, as is the time of that node's own removal.
+                true => Stamp::in_key(other.key) < Stamp::at(latest.removal.time) && other.key < latest.key,
+                false => other.key < latest.key,
+            };
+            own != others
+                && !(own.is_directory() && others.is_directory())
+                && (other.bin != latest.bin || latest.removal.is_adopted || !is_filed_earlier)
+        };
+        Ok(self.latest(&Vec::from_iter(versions.iter().filter(may_be_later).cloned())).await?.is_none())
     }
 
     /// What has `name`, if the caller may look.

@@ -32,6 +32,13 @@ impl Volume {
         }
     }
 
+    /// Waits until `node` has been recovered.
+    pub(crate) async fn outlast(&self, node: NodeId) -> Result<()> {
+        let mut views = self.cluster.views();
+        let has_gone = async { views.wait_for(|view| view.standing(node).is_none()).await.is_ok() };
+        if self.unless_unrecoverable(node, has_gone).await? { Ok(()) } else { Err(Error::Stopped) }
+    }
+
     /// Runs `taking`, which waits for some of `locks` and can be dropped.
     pub(crate) async fn unless_blocked<T>(
         &self,

@@ -5,6 +5,7 @@ mod blocked;
 mod geometry;
 mod questions;
 mod store;
+mod sums;
 mod turns;
 
 use std::cell::{Cell, RefCell};
@@ -18,7 +19,9 @@ use hashlink::LruCache;
 use rustc_hash::FxBuildHasher;
 
 pub(crate) use self::geometry::read_durable;
+pub(crate) use self::questions::{NoAnswer, unless_gone};
 pub(crate) use self::store::READS_MAX;
+pub(crate) use self::sums::Verified;
 use crate::stats::Counters;
 use crate::{Error, Lock, Result};
 

@@ -4,15 +4,15 @@ use std::future::pending;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use allmend_cluster::Channel;
+use allmend_cluster::UNSERVED;
 use allmend_env::timeout;
-use allmend_format::NodeId;
+use allmend_format::{NodeId, Protocols};
 use futures::FutureExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::Volume;
-use crate::peers::encode;
+use crate::peers::{Question, SentAs, encode};
 use crate::{Error, Result};
 
 /// How often a caller looks whether a first connection has been made.
@@ -28,8 +28,19 @@ pub(crate) enum NoAnswer {
     Gone,
     /// The node is of a release that does not know the question.
     TooOld,
+    /// Nothing on the node answers this question.
+    Unserved,
     /// What it has said makes no sense. This shows nothing of what it has or does.
     Unreadable,
+}
+
+/// `None` only if the node has gone, and so has nothing. Any other lack of an `answer` is an error.
+pub(crate) fn unless_gone<A>(answer: Result<A, NoAnswer>) -> Result<Option<A>> {
+    match answer {
+        Ok(answer) => Ok(Some(answer)),
+        Err(NoAnswer::Gone) => Ok(None),
+        Err(NoAnswer::TooOld | NoAnswer::Unserved | NoAnswer::Unreadable) => Err(Error::Unanswered),
+    }
 }
 
 impl Volume {
@@ -39,54 +50,44 @@ impl Volume {
     }
 
     /// Asks `node`, and waits for as long as that is in the view.
-    pub(crate) async fn ask<A: DeserializeOwned>(
+    pub(crate) async fn ask<Q, A: DeserializeOwned>(
         &self,
         node: NodeId,
-        channel: Channel,
-        question: &impl Serialize,
+        question: Question<Q, A>,
+        about: &impl SentAs<Q>,
     ) -> Result<A, NoAnswer> {
-        let answer = self.cluster.call(node, channel, encode(question)).await.map_err(|_| NoAnswer::Gone)?;
-        postcard::from_bytes(&answer).map_err(|_| NoAnswer::Unreadable)
-    }
-
-    /// The same where silence would pass for a "no". `None` only if `node` has gone, and an error for what makes no sense.
-    pub(crate) async fn ask_for_sure<A: DeserializeOwned>(
-        &self,
-        node: NodeId,
-        channel: Channel,
-        question: &impl Serialize,
-    ) -> Result<Option<A>> {
-        self.make_sure(node, self.ask(node, channel, question).await).await
-    }
-
-    /// Fails if the `answer` of `node` is unreadable, unless that then proves to have been going.
-    pub(crate) async fn make_sure<A>(&self, node: NodeId, answer: Result<A, NoAnswer>) -> Result<Option<A>> {
-        if !matches!(answer, Err(NoAnswer::Unreadable)) {
-            return Ok(answer.ok());
+        let answer = tokio::select! {
+            biased;
+            () = self.proves_older(node, question.since), if question.since > Protocols::SPOKEN.oldest => {
+                return Err(NoAnswer::TooOld);
+            }
+            answer = async { self.cluster.call(node, question.channel, encode(about)).await } => answer,
+        };
+        let answer = answer.map_err(|_| NoAnswer::Gone)?;
+        if answer == UNSERVED {
+            return Err(NoAnswer::Unserved);
         }
+        match postcard::from_bytes(&answer) {
+            Ok(answer) => Ok(answer),
+            Err(_) => Err(Box::pin(self.explain_nonsense(node)).await),
+        }
+    }
+
+    /// Sends `question`, and waits for no answer.
+    pub(crate) fn notify<Q: Serialize>(&self, node: NodeId, question: Question<Q, ()>, about: &Q) {
+        drop(self.cluster.call(node, question.channel, encode(about)));
+    }
+
+    /// Tells a node that was going from one whose answers make no sense.
+    async fn explain_nonsense(&self, node: NodeId) -> NoAnswer {
         let mut views = self.cluster.views();
         let has_gone = timeout(GOING_MAX, views.wait_for(|view| view.standing(node).is_none())).await;
-        if matches!(has_gone, Ok(Ok(_))) { Ok(None) } else { Err(Error::Unanswered) }
-    }
-
-    /// [`Volume::ask`], for a question that came with this `version` of the protocol.
-    pub(crate) async fn ask_since<A: DeserializeOwned>(
-        &self,
-        version: u16,
-        node: NodeId,
-        channel: Channel,
-        question: &impl Serialize,
-    ) -> Result<A, NoAnswer> {
-        tokio::select! {
-            biased;
-            () = self.proves_older(node, version) => Err(NoAnswer::TooOld),
-            answer = self.ask(node, channel, question) => answer,
-        }
+        if matches!(has_gone, Ok(Ok(_))) { NoAnswer::Gone } else { NoAnswer::Unreadable }
     }
 
     /// Returns if `node` does not speak this `version`, and so would never answer its questions. That is not known before
     /// the first connection, which only a message brings about.
-    pub(crate) async fn proves_older(&self, node: NodeId, version: u16) {
+    async fn proves_older(&self, node: NodeId, version: u16) {
         loop {
             match self.cluster.protocol_with(node) {
                 Some(spoken) if spoken < version => return,
@@ -96,14 +97,14 @@ impl Volume {
         }
     }
 
-    /// Has `answer` answer every question on `channel`, for as long as the `part` of the file system lives.
+    /// Has `answer` answer every such `question`, for as long as the `part` of the file system lives.
     pub(crate) fn serve_from<Part: 'static, Q: DeserializeOwned + 'static, A: Serialize>(
         &self,
         part: Weak<Part>,
-        channel: Channel,
+        question: Question<Q, A>,
         answer: impl AsyncFn(Rc<Part>, NodeId, Q) -> A + Copy + 'static,
     ) {
-        self.cluster.serve(channel, move |from, question| {
+        self.cluster.serve(question.channel, move |from, question| {
             let asked = part.upgrade().zip(postcard::from_bytes(&question).ok());
             async move {
                 match asked {

@@ -30,6 +30,7 @@ impl Volume {
     pub(crate) async fn read_extent(&self, extent: Extent) -> Result<Bytes> {
         failpoint("fs.read.before").await;
         let bytes = self.disk.read(extent.start.offset(), extent.blocks as usize * BLOCK_BYTES).await?;
+        failpoint("fs.read.metadata_arrived").await;
         self.cluster.lease().await?;
         Ok(bytes)
     }
@@ -81,7 +82,7 @@ impl Volume {
                 break;
             }
             let bytes = self.read_patiently(addr).await?;
-            if matches!(kind, BlockKind::Inode | BlockKind::Node) {
+            if matches!(kind, BlockKind::Inode | BlockKind::Node | BlockKind::Copy) {
                 self.expect_not_void(owner.as_file())?;
             }
             if bytes == last_read {
@@ -123,22 +124,6 @@ impl Volume {
             .get(&child.addr())
             .filter(|node| node.version() == child.version() && node.owner() == owner)
             .cloned()
-    }
-
-    /// The tree node that `child` points to.
-    pub(crate) async fn read_node(&self, child: Child, owner: Owner) -> Result<Block> {
-        if self.superblock.group_of(child.addr().into()).is_none() {
-            return Err(Error::corrupt(
-                owner.as_file().block(),
-                Damage::Malformed("its tree leaves the volume"),
-            ));
-        }
-        let node = self.read_block(child.addr(), BlockKind::Node, owner).await?;
-        if node.version() != child.version() || node.node().is_empty() {
-            return Err(Error::corrupt(child.addr(), Damage::Misplaced));
-        }
-        self.cache_node(node.clone());
-        Ok(node)
     }
 
     pub(crate) fn cache_node(&self, node: Block) {

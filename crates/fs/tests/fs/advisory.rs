@@ -348,12 +348,15 @@ fn a_user_can_hold_only_so_many_locks_and_takes_none_from_another() {
 
 #[test]
 fn no_lock_is_granted_while_its_holder_gives_answers_that_make_no_sense() {
-    const OBSTACLE: allmend_cluster::Channel = allmend_cluster::Channel(30);
+    const OBSTACLE: allmend_cluster::Channel = allmend_cluster::Channel::Obstacle;
     on_volume(256 * MIB, async |rig| {
         let (one, other, file) = two_nodes(rig).await;
         let handle = hold(&one, file, flock(1, Mode::Exclusive)).await;
-        one.run(async |fs| fs.cluster().serve(OBSTACLE, |_, _| Box::pin(async { bytes::Bytes::new() })))
-            .await;
+        one.run(async |fs| {
+            fs.cluster().stop_serving(OBSTACLE);
+            fs.cluster().serve(OBSTACLE, |_, _| Box::pin(async { bytes::Bytes::new() }));
+        })
+        .await;
         let take =
             async move |fs: &Fs| fs.try_lock(&fs.open(file).await?.0, &flock(1, Mode::Exclusive)).await;
         assert!(matches!(other.run(take).await, Err(Error::Unanswered)));
@@ -363,10 +366,11 @@ fn no_lock_is_granted_while_its_holder_gives_answers_that_make_no_sense() {
 
 #[test]
 fn nor_is_a_file_handle_called_stale_while_its_creator_gives_such_answers() {
-    const JOURNALED_INODE: allmend_cluster::Channel = allmend_cluster::Channel(205);
+    const JOURNALED_INODE: allmend_cluster::Channel = allmend_cluster::Channel::JournaledInode;
     on_volume(256 * MIB, async |rig| {
         let (one, other) = (rig.mount().await, rig.mount().await);
         let make = async |fs: &Fs| {
+            fs.cluster().stop_serving(JOURNALED_INODE);
             fs.cluster().serve(JOURNALED_INODE, |_, _| Box::pin(async { bytes::Bytes::new() }));
             put(fs, fs.root(), "new", b"bytes").await.unwrap()
         };
@@ -378,31 +382,38 @@ fn nor_is_a_file_handle_called_stale_while_its_creator_gives_such_answers() {
 
 #[test]
 fn waiters_on_four_nodes_keep_their_places_however_briefly_each_holds_the_lock() {
+    (0..8).for_each(|seed| waiters_keep_their_places(seed, Duration::from_micros(50 << seed)));
+}
+
+#[test]
+fn also_if_each_lock_ends_while_the_next_waiter_is_on_his_way_to_its_line() {
+    (0..64).for_each(|seed| waiters_keep_their_places(seed, Duration::from_micros(400)));
+}
+
+fn waiters_keep_their_places(seed: u64, held: Duration) {
     const WAITERS: u64 = 48;
-    for seed in 0..8 {
-        on_seeded_volume(seed, 256 * MIB, async |rig| {
-            let (one, other, file) = two_nodes(rig).await;
-            let nodes = [one, other, rig.mount().await, rig.mount().await];
-            let first = hold(&nodes[0], file, flock(99, Mode::Exclusive)).await;
-            let (order, mut waiters) = (Rc::new(RefCell::new(Vec::new())), Vec::new());
-            for rank in 0..WAITERS {
-                let order = order.clone();
-                waiters.push(nodes[rank as usize % 4].run(async move |fs| {
-                    let handle = fs.open(file).await.unwrap().0;
-                    fs.lock(&handle, &flock(rank, Mode::Exclusive)).await.unwrap();
-                    order.borrow_mut().push(rank);
-                    sleep(Duration::from_micros(50 << seed)).await;
-                }));
-                sleep(40 * MILLISECOND).await;
-            }
-            nodes[0].run(async move |_| drop(first)).await;
-            futures::future::join_all(waiters).await;
-            // One who is on his way between two lines can still be passed.
-            let order = order.take();
-            assert!(
-                order.iter().zip(0..).all(|(rank, place)| rank.abs_diff(place) <= 2),
-                "seed {seed}: {order:?}"
-            );
-        });
-    }
+    on_seeded_volume(seed, 256 * MIB, async |rig| {
+        let (one, other, file) = two_nodes(rig).await;
+        let nodes = [one, other, rig.mount().await, rig.mount().await];
+        let first = hold(&nodes[0], file, flock(99, Mode::Exclusive)).await;
+        let (order, mut waiters) = (Rc::new(RefCell::new(Vec::new())), Vec::new());
+        for rank in 0..WAITERS {
+            let order = order.clone();
+            waiters.push(nodes[rank as usize % 4].run(async move |fs| {
+                let handle = fs.open(file).await.unwrap().0;
+                fs.lock(&handle, &flock(rank, Mode::Exclusive)).await.unwrap();
+                order.borrow_mut().push(rank);
+                sleep(held).await;
+            }));
+            sleep(40 * MILLISECOND).await;
+        }
+        nodes[0].run(async move |_| drop(first)).await;
+        futures::future::join_all(waiters).await;
+        // One who is on his way between two lines can still be passed.
+        let order = order.take();
+        assert!(
+            order.iter().zip(0..).all(|(rank, place)| rank.abs_diff(place) <= 2),
+            "seed {seed}: {order:?}"
+        );
+    });
 }

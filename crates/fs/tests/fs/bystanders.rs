@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use allmend_cluster::Channel;
 use allmend_env::sleep;
-use allmend_fs::{FileId, Place, Rename, SetAttr};
+use allmend_fs::{Error, FileId, Fs, Place, Rename, SetAttr};
 use futures::future::join_all;
 
 use crate::rig::*;
@@ -107,6 +108,56 @@ fn the_last_attributes_of_a_freed_file_come_from_the_node_that_freed_it() {
         let ask = async || nodes[5].run(async move |fs| fs.last_attr(file).await).await;
         let (attr, messages) = cost(nodes, ask).await;
         assert!(attr.unwrap().size == 9000 && messages <= 4);
+    });
+}
+
+/// How many questions all nodes have sent about the holders of removed files.
+fn questions_of_sweeps(nodes: &[Node]) -> u64 {
+    let channels = [Channel::Held, Channel::GatherHeld, Channel::RelayHeld].map(|it| it as u8);
+    let sent = nodes.iter().flat_map(|node| node.fs().cluster().stats().channels);
+    sent.filter(|(channel, _)| channels.contains(channel)).map(|(_, count)| count).sum()
+}
+
+#[test]
+fn the_sweeps_of_all_nodes_share_their_questions() {
+    on_many_nodes(async |_, nodes| {
+        let mut files = Vec::new();
+        for number in 0..nodes.len() {
+            let make = async move |fs: &Fs| put(fs, fs.root(), &format!("{number}"), b"").await.unwrap();
+            files.push(nodes[(number + 1) % nodes.len()].run(make).await);
+        }
+        let remove = |(number, node): (usize, &Node)| {
+            node.run(async move |fs| fs.unlink(fs.root(), format!("{number}").as_bytes()).await.unwrap())
+        };
+        join_all(nodes.iter().enumerate().map(remove)).await;
+        sleep(REST).await;
+        for file in files {
+            assert!(matches!(nodes[0].run(async move |fs| fs.getattr(file).await).await, Err(Error::Stale)));
+        }
+        let questions = questions_of_sweeps(nodes);
+        assert!((1..=6 * u64::from(NODES)).contains(&questions), "{questions}");
+    });
+}
+
+#[test]
+fn nobody_is_asked_about_a_file_unless_another_node_can_have_read_its_name() {
+    on_many_nodes(async |_, nodes| {
+        let dir = nodes[3].run(async |fs| mkdir(fs, fs.root(), "scratch").await).await;
+        for is_read in [false, true] {
+            sleep(Duration::from_millis(10)).await;
+            let file = nodes[3].run(async move |fs| put(fs, dir, "tile", b"pixels").await.unwrap()).await;
+            if is_read {
+                nodes[4].run(async move |fs| fs.resolve(dir, b"tile").await.unwrap()).await;
+            }
+            let remove = nodes[3].run(async move |fs| {
+                fs.lookup(dir, b"tile").await.unwrap();
+                fs.unlink(dir, b"tile").await.unwrap();
+                sleep(REST).await;
+                fs.getattr(file).await
+            });
+            assert!(matches!(remove.await, Err(Error::Stale)));
+            assert_eq!(questions_of_sweeps(nodes) > 0, is_read);
+        }
     });
 }
 

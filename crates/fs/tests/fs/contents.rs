@@ -138,3 +138,41 @@ fn a_corrupt_inode_fails_that_file_and_no_other() {
         rig.disk.poke(bad.block().offset(), &sound);
     });
 }
+
+#[test]
+fn a_reader_comes_to_the_end_of_a_log_that_other_nodes_append_to_without_pause() {
+    use allmend_env::sleep;
+    use std::time::Duration;
+    on_volume(256 * MIB, async |rig| {
+        let nodes = [rig.mount().await, rig.mount().await, rig.mount().await];
+        let log = nodes[0].run(async |fs| put(fs, fs.root(), "log", b"first").await.unwrap()).await;
+        let stop = std::rc::Rc::new(std::cell::Cell::new(false));
+        let appenders = [1, 2].map(|index| {
+            let stop = stop.clone();
+            nodes[index].run(async move |fs| {
+                let (handle, _) = fs.open(log).await.unwrap();
+                while !stop.get() {
+                    fs.write(&handle, WriteAt::End, b"line").await.unwrap();
+                    sleep(Duration::from_micros(20)).await;
+                }
+            })
+        });
+        sleep(Duration::from_millis(100)).await;
+        let cat = nodes[0].run(async move |fs| {
+            let (handle, mut offset) = (fs.open(log).await.unwrap().0, 0);
+            for reads in 1..200 {
+                match fs.read(&handle, offset, 1 << 20).await.unwrap().len() {
+                    0 => return Some(reads),
+                    count => offset += count as u64,
+                }
+                sleep(Duration::from_millis(1)).await;
+            }
+            None
+        });
+        assert!(cat.await.is_some_and(|reads| reads < 20));
+        stop.set(true);
+        for appender in appenders {
+            appender.await;
+        }
+    });
+}

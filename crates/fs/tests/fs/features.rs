@@ -11,7 +11,7 @@ use crate::growth::{strike_at, superblock, victim_and_survivor};
 use crate::rig::*;
 use crate::upgrades::set_features;
 
-const FEATURE: Feature = Feature::DrainMarks;
+const FEATURE: Feature = Feature::StrongSums;
 
 /// Each with how often it has been passed before, when two nodes are mounted.
 const STEPS: [(&str, u32); 10] = [

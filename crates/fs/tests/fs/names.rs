@@ -279,6 +279,30 @@ fn a_trail_of_directories_is_fetched_together_and_kept_only_if_it_is_used() {
 }
 
 #[test]
+fn a_trail_that_the_parent_has_told_of_comes_with_its_first_directory_and_no_other_does() {
+    on_volume(256 * MIB, async |rig| {
+        let (maker, visitor) = (rig.mount().await, rig.mount().await);
+        let make = maker.run(async |fs| {
+            let (top, mut ends) = (mkdir(fs, fs.root(), "top").await, Vec::new());
+            for name in ["used", "unused"] {
+                ends.push(mkdir(fs, mkdir(fs, mkdir(fs, top, name).await, "next").await, "next").await);
+            }
+            (top, ends)
+        });
+        let (top, ends) = make.await;
+        sleep(Duration::from_secs(4)).await;
+        let visit = visitor.run(async move |fs| {
+            fs.getattr(top).await.unwrap();
+            sleep(Duration::from_millis(200)).await;
+            find(fs, top, "used").await.unwrap();
+            let is_held = |dir: &FileId| fs.locks().holds(Lock::File(*dir).key()).is_some();
+            assert_eq!(Vec::from_iter(ends.iter().map(is_held)), [true, false]);
+        });
+        visit.await;
+    });
+}
+
+#[test]
 fn a_trail_that_was_slow_to_fetch_is_kept_for_a_walk_that_is_as_slow() {
     on_volume(256 * MIB, async |rig| {
         let (maker, visitor) = (rig.mount().await, rig.mount().await);

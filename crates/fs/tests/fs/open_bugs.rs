@@ -1,4 +1,4 @@
-//! Promises that are still broken. Each test is expected to fail, and its bug is in `docs/known-issues.md`.
+//! Promises that are still broken. Each test is expected to fail, and its bug is in `tests/known-bugs/rare.md`.
 
 use std::time::Duration;
 

@@ -415,3 +415,33 @@ fn a_job_that_polls_a_few_frames_of_many_or_reads_two_assets_of_four_fetches_no_
         poll.await;
     });
 }
+
+#[test]
+fn a_job_that_follows_two_logs_takes_no_other_from_its_writer() {
+    on_volume(512 * MIB, async |rig| {
+        let (writer, follower) = (rig.mount().await, rig.mount().await);
+        let write = writer.run(async |fs| {
+            let (dir, mut logs) = (mkdir(fs, fs.root(), "logs").await, Vec::new());
+            for name in 0..40 {
+                logs.push(put(fs, dir, &name.to_string(), b"").await.unwrap());
+            }
+            sleep(Duration::from_secs(5)).await;
+            for log in logs {
+                let (handle, _) = fs.open(log).await.unwrap();
+                fs.write(&handle, WriteAt::End, b"line").await.unwrap();
+                fs.flush(&handle).await.unwrap();
+            }
+            sleep(Duration::from_secs(1)).await;
+            dir
+        });
+        let dir = write.await;
+        let follow = follower.run(async move |fs| {
+            for name in ["33", "7"] {
+                waits_for(find(fs, dir, name)).await;
+            }
+            sleep(Duration::from_millis(50)).await;
+            assert_eq!(fs.stats().locks.requests[&2], [2, 0]);
+        });
+        follow.await;
+    });
+}

@@ -11,17 +11,11 @@ use allmend_fs::{Allocate, Error, FileId, Fs, Interrupt, Rename, SetAttr, WriteA
 
 use crate::owners::owned_directory;
 use crate::rig::*;
-use crate::set_aside::fill;
 
 const BLOCK: u64 = 4096;
 
 /// Punches nearly all of a file that has so many `extents`, and kills its node at the `nth` time that it reaches `step`.
 fn crash_in_a_punch(extents: u64, step: &'static str, nth: u32) {
-    crash_in(Allocate::Punch, extents, step, nth);
-}
-
-/// The same for any `change`. One that zeroes goes past the end of the file.
-fn crash_in(change: Allocate, extents: u64, step: &'static str, nth: u32) {
     on_volume(256 * MIB, async |rig| {
         let (node, heir) = (rig.mount().await, rig.mount().await);
         let make = node.run(async move |fs| {
@@ -33,7 +27,7 @@ fn crash_in(change: Allocate, extents: u64, step: &'static str, nth: u32) {
             (file.file(), contents(fs, file.file()).await)
         });
         let (file, before) = make.await;
-        let end = if change == Allocate::Punch { before.len() - BLOCK as usize } else { before.len() };
+        let end = before.len() - BLOCK as usize;
         let (hole, mut after) = (100..end + 100, before.clone());
         after.resize(hole.end.max(before.len()), 0);
         after[hole.clone()].fill(0);
@@ -43,8 +37,9 @@ fn crash_in(change: Allocate, extents: u64, step: &'static str, nth: u32) {
             (name == step && reached.replace(reached.get() + 1) + 1 == nth)
                 .then_some(Fault::Delay(Duration::from_secs(5)))
         });
-        let _punch = node
-            .run(async move |fs| fs.allocate(&fs.open(file).await?.0, change, 100, hole.len() as u64).await);
+        let _punch = node.run(async move |fs| {
+            fs.allocate(&fs.open(file).await?.0, Allocate::Punch, 100, hole.len() as u64).await
+        });
         sleep(Duration::from_secs(2)).await;
         rig.kill(&node);
         sim::on_failpoint(|_, _| None);
@@ -104,31 +99,6 @@ fn the_blocks_of_a_hole_come_back_though_its_node_dies_after_the_first_step() {
     });
 }
 
-#[test]
-fn a_range_is_zeroed_and_its_file_grows_together_or_not_at_all_in_a_crash() {
-    let zero = Allocate::Zero { keep_size: false };
-    for extents in [1, 3] {
-        (1..=3).for_each(|nth| crash_in(zero, extents, "fs.write_back.before_data", nth));
-        (1..=5).for_each(|nth| crash_in(zero, extents, "fs.commit.before", nth));
-    }
-}
-
-#[test]
-fn a_range_that_cannot_be_set_aside_on_a_full_volume_keeps_its_bytes() {
-    on_volume(256 * MIB, async |rig| {
-        let zero = rig.mount().await.run(async |fs| {
-            let file = put(fs, fs.root(), "file", &noise(1, MIB)).await.unwrap();
-            let (handle, zero) = (fs.open(file).await.unwrap().0, Allocate::Zero { keep_size: false });
-            fill(fs).await;
-            assert!(matches!(fs.allocate(&handle, zero, 0, 2 * MIB).await, Err(Error::NoSpace)));
-            assert!(contents(fs, file).await == noise(1, MIB));
-            fs.allocate(&handle, zero, 0, MIB).await.unwrap();
-            assert!(contents(fs, file).await == vec![0; MIB as usize]);
-        });
-        zero.await;
-    });
-}
-
 /// What 8 blocks of ones read as after a `change` of `bytes`, a write of twos to `written`, and a crash just as that has landed.
 fn crash_in_a_write_after(change: Allocate, bytes: Range<u64>, written: Range<u64>) -> Vec<u8> {
     let mut found = Vec::new();
@@ -151,12 +121,6 @@ fn crash_in_a_write_after(change: Allocate, bytes: Range<u64>, written: Range<u6
 }
 
 #[test]
-fn a_write_into_a_zeroed_range_leaves_no_part_of_the_zeros_in_a_crash() {
-    let found = crash_in_a_write_after(Allocate::Zero { keep_size: true }, 0..8 * BLOCK, 0..1);
-    assert!(found[1..].iter().all(|byte| *byte == found[1]), "a part of the range is zeroed");
-}
-
-#[test]
 fn a_finished_hole_does_not_come_back_over_a_later_write_in_a_crash() {
     let found = crash_in_a_write_after(Allocate::Punch, 100..200, 0..512);
     assert!(found[..512] == [2; 512] || !found.contains(&2), "the sector is neither old nor new");
@@ -164,7 +128,7 @@ fn a_finished_hole_does_not_come_back_over_a_later_write_in_a_crash() {
 
 /// Random changes to a file of hundreds of extents, by a node that is killed in some of them.
 #[test]
-fn holes_and_zeroed_ranges_read_as_a_model_says() {
+fn holes_read_as_a_model_says() {
     for seed in 0..4 {
         on_seeded_volume(seed, 256 * MIB, async |rig| {
             let (mut node, reader) = (rig.mount().await, rig.mount().await);
@@ -184,7 +148,6 @@ fn holes_and_zeroed_ranges_read_as_a_model_says() {
                     }),
                     1 => after.resize(bytes.end, 0),
                     _ => {
-                        after.resize(after.len().max(if kind == 4 { bytes.end } else { 0 }), 0);
                         after.iter_mut().take(bytes.end).skip(bytes.start).for_each(|byte| *byte = 0);
                     }
                 }
@@ -201,8 +164,7 @@ fn holes_and_zeroed_ranges_read_as_a_model_says() {
                             let size = SetAttr { size: Some(offset + length), ..SetAttr::default() };
                             fs.setattr(file, size).await.unwrap();
                         }
-                        2 => allocate(Allocate::Punch).await,
-                        _ => allocate(Allocate::Zero { keep_size: kind == 3 }).await,
+                        _ => allocate(Allocate::Punch).await,
                     }
                     fs.flush(&handle).await.unwrap();
                 });
@@ -236,30 +198,27 @@ pub async fn file_with_known_place(rig: &Rig, node: &Node) -> (FileId, Vec<u8>, 
 
 #[test]
 fn a_hole_whose_edge_cannot_be_written_is_refused_and_leaves_its_file_in_use() {
-    for change in [Allocate::Punch, Allocate::Zero { keep_size: true }] {
-        for hole in [2 * BLOCK + 100..2 * BLOCK + 200, 2 * BLOCK + 100..6 * BLOCK + 100, 100..2 * BLOCK + 100]
-        {
-            on_volume(256 * MIB, async |rig| {
-                let node = rig.mount().await;
-                let (file, mut expected, place) = file_with_known_place(rig, &node).await;
-                rig.refuse_writes(place, 512);
-                rig.spoil_spares().await;
-                let calls = node.run(async move |fs| {
-                    let handle = fs.open(file).await.unwrap().0;
-                    let refused = fs.allocate(&handle, change, hole.start, hole.end - hole.start).await;
-                    fs.write(&handle, WriteAt::End, b"more").await.unwrap();
-                    expected.extend(b"more");
-                    fs.allocate(&handle, change, 8 * BLOCK + 1, BLOCK).await.unwrap();
-                    expected[8 * BLOCK as usize + 1..][..BLOCK as usize].fill(0);
-                    assert!(matches!(refused, Err(Error::Disk(_))) && contents(fs, file).await == expected);
-                    for size in [12 * BLOCK, 0] {
-                        fs.setattr(file, SetAttr { size: Some(size), ..SetAttr::default() }).await.unwrap();
-                    }
-                    fs.fsync(&handle).await.unwrap();
-                });
-                calls.await;
+    for hole in [2 * BLOCK + 100..2 * BLOCK + 200, 2 * BLOCK + 100..6 * BLOCK + 100, 100..2 * BLOCK + 100] {
+        on_volume(256 * MIB, async |rig| {
+            let node = rig.mount().await;
+            let (file, mut expected, place) = file_with_known_place(rig, &node).await;
+            rig.refuse_writes(place, 512);
+            rig.spoil_spares().await;
+            let calls = node.run(async move |fs| {
+                let handle = fs.open(file).await.unwrap().0;
+                let refused = fs.allocate(&handle, Allocate::Punch, hole.start, hole.end - hole.start).await;
+                fs.write(&handle, WriteAt::End, b"more").await.unwrap();
+                expected.extend(b"more");
+                fs.allocate(&handle, Allocate::Punch, 8 * BLOCK + 1, BLOCK).await.unwrap();
+                expected[8 * BLOCK as usize + 1..][..BLOCK as usize].fill(0);
+                assert!(matches!(refused, Err(Error::Disk(_))) && contents(fs, file).await == expected);
+                for size in [12 * BLOCK, 0] {
+                    fs.setattr(file, SetAttr { size: Some(size), ..SetAttr::default() }).await.unwrap();
+                }
+                fs.fsync(&handle).await.unwrap();
             });
-        }
+            calls.await;
+        });
     }
 }
 

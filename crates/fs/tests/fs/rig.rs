@@ -128,6 +128,10 @@ impl Rig {
 }
 
 impl Node {
+    pub fn new(host: Host, fs: Rc<Fs>) -> Self {
+        Self { host, fs }
+    }
+
     /// For a stand-in for its kernel, which makes calls of its own.
     pub fn fs(&self) -> Rc<Fs> {
         self.fs.clone()

@@ -180,8 +180,7 @@ async fn change_at_random(fs: &Fs) {
                 erase(&mut model);
                 owned.retain(|block| !(offset.div_ceil(BLOCK)..end / BLOCK).contains(block));
             }
-            4 if had_space(fs.allocate(&file, Allocate::Zero { keep_size: true }, offset, length).await) => {
-                erase(&mut model);
+            4 if had_space(fs.allocate(&file, KEEP_SIZE, offset, length).await) => {
                 owned.extend(blocks);
             }
             5 if end > size => {

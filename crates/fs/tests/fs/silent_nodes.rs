@@ -147,7 +147,17 @@ fn a_lookup_that_was_reading_a_directory_when_its_lease_became_void_starts_again
         sleep(LATE).await;
         silent.run(async move |fs| fs.getattr(dir).await.unwrap()).await;
         let trap = Trap::set("fs.read.before", Fault::PauseFor(PAUSE));
-        let lookup = silent.run(async move |fs| find(fs, dir, &name(7)).await);
+        // Some leaves have come along with the lock, so it takes the first name whose leaf has to be read.
+        let lookup = silent.run(async move |fs| {
+            for number in 0..200 {
+                let (began, name) = (now(), name(number));
+                let (found, _) = fs.resolve(dir, name.as_bytes()).await.unwrap();
+                if began.elapsed() >= PAUSE {
+                    return found.or(find(fs, dir, &name).await);
+                }
+            }
+            panic!("no leaf was read");
+        });
         trap.sprung().await;
         let empty = async move |fs: &Fs| {
             for number in 0..200 {

@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::sim::Fault;
-use allmend_env::{random, sleep, timeout};
-use allmend_format::{Feature, Features, Protocols};
+use allmend_env::{now, random, sleep, timeout};
+use allmend_format::{Feature, Features};
 use allmend_fs::{Bequest, Claim, Config, Error, FileId, Handle, Locker, Mode, TRUST_TIME};
 use futures::future::join_all;
 
@@ -15,19 +15,19 @@ use crate::rig::*;
 const SECOND: Duration = Duration::from_secs(1);
 
 /// The number by which the mount knows the handle that it locks through.
-const NUMBER: u64 = 7;
+pub const NUMBER: u64 = 7;
 
-fn rejoining(is_successor: bool) -> Config {
+pub fn rejoining(is_successor: bool) -> Config {
     let mut config = Config { is_successor, ..Config::default() };
     config.cluster.rejoins = true;
     config
 }
 
-fn flock() -> Claim {
+pub fn flock() -> Claim {
     Claim { locker: Locker::Flock(1), mode: Mode::Exclusive, bytes: Claim::WHOLE_FILE, pid: 77, uid: 7000 }
 }
 
-async fn make(node: &Node, name: &'static str, bytes: u64) -> FileId {
+pub async fn make(node: &Node, name: &'static str, bytes: u64) -> FileId {
     node.run(async move |fs| put(fs, fs.root(), name, &noise(1, bytes)).await.unwrap()).await
 }
 
@@ -35,7 +35,7 @@ async fn unlink(node: &Node, name: &'static str) {
     node.run(async move |fs| fs.unlink(fs.root(), name.as_bytes()).await.unwrap()).await;
 }
 
-async fn open(node: &Node, file: FileId) -> allmend_fs::Result<Handle> {
+pub async fn open(node: &Node, file: FileId) -> allmend_fs::Result<Handle> {
     node.run(async move |fs| Ok(fs.open(file).await?.0)).await
 }
 
@@ -55,7 +55,8 @@ async fn succeed(rig: &Rig, bequest: Bequest, file: FileId) -> (Node, Handle, bo
     let heir = rig.mount_with(rejoining(true)).await;
     let handle = open(&heir, file).await.unwrap();
     let inherit = heir.run(async move |fs| {
-        let lost = fs.inherit(&bequest, |number| Some(&handle).filter(|_| number == NUMBER)).await.unwrap();
+        let (lost, _) =
+            fs.inherit(&bequest, |number| Some(&handle).filter(|_| number == NUMBER)).await.unwrap();
         assert!(lost.is_empty() || lost == [NUMBER]);
         (handle, lost.is_empty())
     });
@@ -91,6 +92,33 @@ async fn die_with_nameless_files(rig: &Rig, config: Config) -> (Node, [FileId; 2
     std::mem::forget(handles);
     sleep(20 * SECOND).await;
     (other, files)
+}
+
+/// The lock is free during that wait, so a recall could come before the answer is cached.
+#[test]
+fn an_answer_that_has_waited_for_its_directorys_commit_may_not_be_cached() {
+    on_volume(256 * MIB, async |rig| {
+        let node = rig.mount_with(rejoining(false)).await;
+        node.run(async |fs| {
+            let list = async || fs.list(fs.root(), 0, |_| true).await.unwrap();
+            let stat = async || fs.getattr(fs.root()).await.unwrap().valid_until;
+            // A change that has waited for space may be durable when it returns.
+            let change = async |name: &str| {
+                for attempt in 0..100 {
+                    mkdir(fs, fs.root(), &format!("{name}{attempt}")).await;
+                    if fs.open_commit().is_some() {
+                        return;
+                    }
+                }
+                panic!("every change was durable when it returned");
+            };
+            change("a").await;
+            assert!(list().await <= now() && list().await > now());
+            change("b").await;
+            assert!(stat().await <= now() && stat().await > now());
+        })
+        .await;
+    });
 }
 
 #[test]
@@ -196,7 +224,7 @@ fn a_writer_gets_their_space_if_there_is_no_other() {
 
 #[test]
 fn they_stay_if_space_is_called_in_and_none_is_lacking() {
-    const RECLAIM: allmend_cluster::Channel = allmend_cluster::Channel(16);
+    const RECLAIM: allmend_cluster::Channel = allmend_cluster::Channel::Reclaim;
     on_volume(256 * MIB, async |rig| {
         let (other, files) = die_with_nameless_files(rig, rejoining(false)).await;
         let (sparer, leader) = (other.run(async |fs| fs.cluster().me()).await, rig.mount().await);
@@ -441,25 +469,59 @@ fn a_node_that_is_alone_keeps_its_locks_and_files_unless_another_has_come_betwee
 }
 
 #[test]
-fn among_older_nodes_a_lock_refuses_the_upgrade_and_one_that_is_revoked_ends_with_its_handle() {
+fn a_newcomer_joins_after_the_successor_of_a_node_that_was_alone_and_finds_its_lock_taken() {
     on_volume(256 * MIB, async |rig| {
-        let mut older = Config::default();
-        older.cluster.protocols = Protocols { oldest: 8, newest: 8 };
-        let (node, older) = (rig.mount().await, rig.mount_with(older).await);
+        let old = rig.mount_with(rejoining(false)).await;
+        let file = make(&old, "queue", 0).await;
+        let bequest = bequeath_and_leave(rig, &old, lock(&old, file).await).await;
+        let began = allmend_env::now();
+        let (was_free, (heir, handle, is_kept)) =
+            futures::future::join(async { is_free(&rig.mount().await, file).await }, async {
+                sleep(3 * SECOND).await;
+                succeed(rig, bequest, file).await
+            })
+            .await;
+        assert!(is_kept && !was_free && began.elapsed() < 6 * SECOND);
+        heir.run(async |_| drop(handle)).await;
+    });
+}
+
+#[test]
+fn a_lock_whose_bequest_is_revoked_ends_with_its_handle() {
+    on_volume(256 * MIB, async |rig| {
+        let (node, other) = (rig.mount().await, rig.mount().await);
         let file = make(&node, "queue", 0).await;
         let handle = lock(&node, file).await;
         let bequeath = async |handle: Handle| {
             node.run(async move |fs| (fs.bequeath([(NUMBER, &handle)]).await, handle)).await
         };
-        let (refused, handle) = bequeath(handle).await;
-        assert!(matches!(refused, Err(Error::NoTrustee)) && !is_free(&older, file).await);
 
         rig.mount().await;
         sleep(SECOND).await;
         let (bequest, handle) = bequeath(handle).await;
         node.run(async |_| drop(handle)).await;
-        assert!(!is_free(&older, file).await);
+        assert!(!is_free(&other, file).await);
         node.run(async |fs| fs.revoke(&bequest.unwrap()).await).await;
-        assert!(is_free(&older, file).await);
+        assert!(is_free(&other, file).await);
+    });
+}
+
+#[test]
+fn a_program_counts_as_running_if_the_node_that_hands_over_will_not_say() {
+    on_volume(256 * MIB, async |rig| {
+        let (old, writer, _third) =
+            (rig.mount_with(rejoining(false)).await, rig.mount().await, rig.mount().await);
+        let file = make(&old, "renderer", 100).await;
+        let change = allmend_fs::SetAttr { permissions: Some(0o755), ..Default::default() };
+        old.run(async move |fs| fs.setattr(file, change).await.unwrap()).await;
+        let handle = lock(&old, file).await;
+        old.run(async |fs| fs.cluster().stop_serving(allmend_cluster::Channel::Runs)).await;
+        bequeath_and_leave(rig, &old, handle).await;
+        let open = async move |fs: &allmend_fs::Fs| {
+            fs.open_for(file, allmend_fs::WRITE, &allmend_fs::Root).await.map(drop)
+        };
+        assert!(matches!(writer.run(open).await, Err(Error::Running)));
+        sleep(TRUST_TIME + SECOND).await;
+        writer.run(open).await.unwrap();
     });
 }

@@ -20,7 +20,7 @@ const BLOCK: u64 = 4096;
 const VOLUME_BYTES: u64 = 256 * MIB;
 
 /// Where on the disk the block of a file lies that begins with `bytes`.
-fn locate(rig: &Rig, bytes: &[u8]) -> u64 {
+pub fn locate(rig: &Rig, bytes: &[u8]) -> u64 {
     let mut found =
         (0..VOLUME_BYTES).step_by(BLOCK as usize).filter(|at| rig.disk.peek(*at, 512)[..64] == bytes[..64]);
     found.next().expect("the disk has the block")
@@ -94,7 +94,7 @@ impl Change {
 
 #[test]
 fn a_flipped_bit_fails_its_block_and_no_other_however_that_got_its_bytes() {
-    let (reserve, zero) = (Allocate::Reserve { keep_size: false }, Allocate::Zero { keep_size: false });
+    let reserve = Allocate::Reserve { keep_size: false };
     // The file's first size, what is then done to it, and the block that is damaged.
     let cases: [(u64, &[Change], u64); _] = [
         (70_000, &[], 17),
@@ -111,7 +111,6 @@ fn a_flipped_bit_fails_its_block_and_no_other_however_that_got_its_bytes() {
         (3000, &[Change::Allocate(reserve, 0, MIB)], 0),
         (0, &[Change::Allocate(reserve, 0, MIB), Change::Write(8192, 100)], 2),
         (70_000, &[Change::Allocate(Allocate::Punch, 5000, 30_000)], 1),
-        (70_000, &[Change::Allocate(zero, 5000, 90_000)], 1),
         (70_000, &[Change::Write(0, 100), Change::Truncate(60_000)], 0),
     ];
     for (size, changes, block) in cases {
@@ -696,8 +695,7 @@ fn any_change(size: u64, last: &mut u64) -> Change {
     *last = offset;
     match random() % 16 {
         0 => Change::Truncate(offset),
-        1 => Change::Allocate(Allocate::Punch, offset, bytes),
-        2 => Change::Allocate(Allocate::Zero { keep_size }, offset, bytes),
+        1 | 2 => Change::Allocate(Allocate::Punch, offset, bytes),
         3 => Change::Allocate(Allocate::Reserve { keep_size }, offset, bytes),
         _ => Change::Write(offset, bytes),
     }

@@ -201,10 +201,57 @@ fn a_zeroed_table_does_not_pass_for_empty_and_a_repair_asks_first_if_either_copy
 
 #[test]
 fn one_block_does_not_hold_the_table_and_its_copy() {
-    allmend_env::known_bug("the-table-and-its-copies-share-a-block", "they share a block", || {
-        let plan = allmend_fs::Plan { slots: Some(256), journal_bytes: None };
+    for slots in [2, 254, 255, 256, 2048] {
+        let plan = allmend_fs::Plan { slots: Some(slots), journal_bytes: None };
         let layout = allmend_format::Superblock::plan(200 << 40, plan, || 1).unwrap();
-        let blocks = [layout.remap_table_offset(), layout.remap_copy_offset()].map(|offset| offset / 4096);
-        assert_ne!(blocks[0], blocks[1], "they share a block");
+        let offsets =
+            [layout.remap_table_offset(), layout.remap_copy_offset(), layout.remap_second_copy_offset()];
+        assert!(offsets.is_sorted_by(|one, next| one / 4096 < next / 4096), "they share a block");
+    }
+}
+
+#[test]
+fn the_copies_move_apart_while_the_volume_is_in_use() {
+    for (is_moved_first, is_finished) in [(false, true), (true, true), (true, false)] {
+        on_volume(256 * MIB, async move |rig| {
+            let mut features = Features::default();
+            features.announce(Feature::TableCopy);
+            features.activate(Feature::TableCopy);
+            if !is_finished {
+                features.announce(Feature::SeparateCopies);
+            }
+            set_features(rig, features);
+            let (writer, node) = (rig.mount().await, rig.mount().await);
+            let enable =
+                || node.run(async |fs| fs.enable_features(&[Feature::SeparateCopies]).await.unwrap());
+            if is_moved_first && is_finished {
+                enable().await;
+            }
+            let file = file_on_a_bad_sector(rig, &writer).await;
+            rig.unmount(&writer).await;
+            assert_eq!(read_by_the_copy(rig, file).await, b"new");
+            enable().await;
+            superblock(rig).remap_copy_offsets(false).iter().for_each(|old| rig.disk.poke(*old, &[0; 512]));
+            assert_eq!(read_by_the_copy(rig, file).await, b"new");
+        });
+    }
+}
+
+#[test]
+fn a_copy_that_stays_behind_is_not_believed_once_the_other_two_are_gone() {
+    on_volume(256 * MIB, async |rig| {
+        let writer = rig.mount().await;
+        file_that_the_copy_has_missed(rig, &writer).await;
+        rig.unmount(&writer).await;
+        rig.disk.set_faults(Faults::default());
+        let layout = superblock(rig);
+        let table = rig.disk.peek(layout.remap_table_offset(), 512);
+        rig.disk.poke(layout.remap_table_offset(), &[0; 512]);
+        rig.disk.poke(layout.remap_second_copy_offset(), &[0; 512]);
+        let disk = allmend_cluster::RemappedDisk::private(&connect(&rig.disk).await, &layout);
+        assert!(disk.read(layout.root().block().offset(), 4096).await.is_err(), "the old copy was used");
+        rig.disk.poke(layout.remap_table_offset(), &table);
+        repair(rig).await;
+        assert_eq!(rig.disk.peek(layout.remap_copy_offset(), 512), table);
     });
 }

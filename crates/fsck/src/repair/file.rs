@@ -10,6 +10,7 @@ use std::ops::RangeInclusive;
 use allmend_format::inode::{FileKind, Flag, Inode, PERMISSION_BITS, SIZE_MAX};
 use allmend_format::item::{ACCESS_ACL, CONTENT, DirEntry, MIXES, Mapping, NAME_BYTES_MAX, xattr_keys};
 use allmend_format::node::{Child, item_bytes};
+use allmend_format::snapshot::{self, DEATHS};
 use allmend_format::sums::Sums;
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, BlockKind, Extent, FileId};
 use rustc_hash::FxHashSet;
@@ -145,6 +146,10 @@ impl<'a> Draft<'a> {
                 self.items.insert(key, value.to_vec());
             }
             Item::Record(..) => self.changed = true,
+            Item::History(record) if self.stays_history() => {
+                drop(self.items.insert(record.key(), record.encode()))
+            }
+            Item::History(_) => self.changed = true,
             Item::Entry(entry, Some(key))
                 if self.survey.census.superseded.contains(&(self.number, key, entry.file)) =>
             {
@@ -164,6 +169,10 @@ impl<'a> Draft<'a> {
                 }
             }
         }
+    }
+
+    fn stays_history(&self) -> bool {
+        self.survey.census.history.holds(self.number) && !self.survey.census.history.is_lost
     }
 
     fn stays_a_bin(&self) -> bool {
@@ -279,10 +288,9 @@ impl<'a> Draft<'a> {
             && let Some(extent) = allocator.take(RUN_BLOCKS_MAX.min(from.extent.blocks - done))
         {
             let (source, index) = (from.extent.start + done, from.index + done);
-            if !self.copy_run(source, Mapping { index, extent, written: true }).await? {
+            if !self.copy_run(source, Mapping::new(index, extent, true)).await? {
                 for skip in 0..extent.blocks {
-                    let one =
-                        Mapping { index: index + skip, extent: (extent.start + skip).into(), written: true };
+                    let one = Mapping::new(index + skip, (extent.start + skip).into(), true);
                     self.copy_run(source + skip, one).await?;
                 }
             }
@@ -310,6 +318,11 @@ impl<'a> Draft<'a> {
     fn set_counts(&mut self, inode: &mut Inode) {
         let (census, namespace) = (&self.survey.census, &self.survey.namespace);
         inode.set(Flag::Bin, self.stays_a_bin());
+        inode.set(Flag::History, self.stays_history());
+        // Its copies may share the nodes that a new tree leaves behind.
+        if self.changed || census.history.cut.contains(&self.number) {
+            inode.set_previous(None);
+        }
         let layout = Layout::of(inode);
         let content = self.items.range(CONTENT).map(|(_, value)| value.len() as u64);
         inode.set(Flag::Inline, layout == Layout::Chunks);
@@ -318,6 +331,9 @@ impl<'a> Draft<'a> {
             Layout::Entries => content.count() as u64,
             Layout::Chunks | Layout::Nothing => content.sum(),
             Layout::Records => 0,
+            Layout::History => {
+                self.items.range(DEATHS).filter_map(|(key, value)| self.blocks_listed(*key, value)).sum()
+            }
             Layout::Mappings => self.fit_size(inode),
         }
         .into();
@@ -336,7 +352,16 @@ impl<'a> Draft<'a> {
         inode.records = census[self.number].references.into();
         inode.set(Flag::Trashed, inode.has(Flag::Trashed) && inode.links == 0 && inode.records != 0);
         if self.number == FileNumber::ROOT {
+            inode.set_catalogue(inode.catalogue().filter(|_| !census.history.is_lost));
             inode.set_trash_file(inode.trash_file().filter(|file| self.suits_reference(*file, true)));
+        }
+    }
+
+    /// How many blocks an item of a deadlist lists.
+    fn blocks_listed(&self, key: u64, value: &[u8]) -> Option<u64> {
+        match snapshot::Item::decode(key, value, &self.volume.superblock) {
+            Ok(snapshot::Item::Death(death)) => Some(death.blocks()),
+            _ => None,
         }
     }
 

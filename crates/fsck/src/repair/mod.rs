@@ -115,6 +115,7 @@ async fn prepare(
         inodes.extend(file::rebuild(volume, survey, allocator, number, entries).await?);
     }
 
+    inodes.extend(survey.census.history.cut_stubs.iter().cloned());
     volume.unreadable.check()?;
     storage::map_scratch(volume, scratch).await?;
     let mut rehearsal = Writer::rehearsing(volume);

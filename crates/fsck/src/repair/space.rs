@@ -20,8 +20,10 @@ pub(super) async fn write_ledgers(volume: &Volume, survey: &Survey, writer: &mut
     let superblock = &volume.superblock;
     let orphans: Vec<_> = (survey.census.existing())
         .filter(|(number, file, _)| {
-            let unlinked =
-                file.links == 0 && survey.namespace.links(*number) == 0 && !file.is_held_by_trash();
+            let unlinked = file.links == 0
+                && survey.namespace.links(*number) == 0
+                && !file.is_held_by_trash()
+                && !survey.census.history.holds(*number);
             *number != FileNumber::ROOT
                 && (unlinked || file.trimming || file.has_unfinished_hole || file.has_notes)
         })

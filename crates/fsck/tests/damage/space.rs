@@ -173,9 +173,9 @@ fn a_file_that_maps_an_inode_gets_a_hole_there() {
         assert_eq!(extent.blocks, 5);
         s.edit(s.inode("/frames/second"), |block| {
             block.node_mut().reset(0);
-            block.node_mut().push(0, &Mapping { index: 0, extent: inode, written: true }.encode());
+            block.node_mut().push(0, &Mapping::new(0, inode, true).encode());
             let rest = Extent::between(extent.start + 1, extent.end());
-            block.node_mut().push(4, &Mapping { index: 1, extent: rest, written: true }.encode());
+            block.node_mut().push(4, &Mapping::new(1, rest, true).encode());
         });
     });
     assert_eq!(changes(&tree), ["/frames/second"]);

@@ -49,7 +49,13 @@ fn restorable_after(problem: Problem, plant: impl FnOnce(&Specimen, Places)) -> 
         assert_unchanged(&contents(specimen).await);
 
         let fs = specimen.mount().await.unwrap();
-        let query = TrashQuery { path: Vec::new(), since: None, before: None, action: TrashAction::Restore };
+        let query = TrashQuery {
+            path: Vec::new(),
+            since: None,
+            trusts_clocks: false,
+            before: None,
+            action: TrashAction::Restore,
+        };
         let restored = TrashJob::new(fs.root(), query).unwrap().finish(&fs, &Root).await.unwrap();
         fs.unmount().await.unwrap();
         assert_clean(specimen).await;
@@ -107,7 +113,13 @@ fn a_damaged_quota_file_and_its_repair_delete_nothing_for_good() {
         let fs = specimen.mount().await.unwrap();
         fs.set_quota(root, Default::default()).await.unwrap();
         pause().await;
-        let query = TrashQuery { path: Vec::new(), since: None, before: None, action: TrashAction::Restore };
+        let query = TrashQuery {
+            path: Vec::new(),
+            since: None,
+            trusts_clocks: false,
+            before: None,
+            action: TrashAction::Restore,
+        };
         TrashJob::new(root, query).unwrap().finish(&fs, &Root).await.unwrap();
         assert!(fs.resolve(root, b"kept").await.unwrap().0.is_some());
         fs.unmount().await.unwrap();
@@ -134,7 +146,13 @@ fn a_tree_is_not_called_labelled_while_a_part_of_it_cannot_be_read() {
         fs.enable_trash(fs.root(), policy).await.unwrap();
         pause().await;
         fs.unlink(shot, b"scene").await.unwrap();
-        let query = TrashQuery { path: Vec::new(), since: None, before: None, action: TrashAction::Restore };
+        let query = TrashQuery {
+            path: Vec::new(),
+            since: None,
+            trusts_clocks: false,
+            before: None,
+            action: TrashAction::Restore,
+        };
         TrashJob::new(shot, query).unwrap().finish(&fs, &Root).await.unwrap();
         assert!(fs.resolve(shot, b"scene").await.unwrap().0.is_some());
         fs.unmount().await.unwrap();

@@ -15,6 +15,7 @@ use std::time::Duration;
 use allmend_env::{Bug, now, planted, reached, sleep};
 use bytes::Bytes;
 
+use super::grants::Granted;
 use super::inodes::{File, Inode};
 use super::receipts::Receipt;
 use super::{Cache, count};
@@ -48,6 +49,12 @@ impl Absences {
         self.are_doubted.set(!self.names.borrow().is_empty() && !planted(Bug::AbsenceOutlivesChange));
     }
 
+    /// Doubts one that an earlier node has told of.
+    pub(super) fn inherit(&self, name: Bytes, receipt: Rc<Receipt>, length: Duration) {
+        self.names.borrow_mut().insert(name, (receipt, length));
+        self.doubt();
+    }
+
     pub(super) fn drop_ended(&self) {
         let has_ended =
             |receipt: &Receipt, length| receipt.in_since().is_some_and(|start| start + length <= now());
@@ -74,6 +81,7 @@ impl Cache {
             name.clone(),
             (self.receipts.expect(thread), longest.max(length + self.kernel.timeout_rounding())),
         );
+        self.note_grant(thread, Granted::Absence(dir.id, name, length + self.kernel.timeout_rounding()));
         Some(Timeout { length, deadline })
     }
 

@@ -9,14 +9,13 @@
 //! 2. Then the new attributes are stored, without a timeout.
 //! 3. Once they are known to be stored they get one, in a reply that changes nothing.
 //!
-//! The reply that makes an inode needs no steps, since no thread can reach that before its dentry has it (`fuse_lookup`). But a
-//! notification can, and would leave it without a mode and an owner, so it waits for that reply's receipt.
+//! The reply to a `LOOKUP` never has one (`grants`).
 //!
 //! The kernel checks permissions by the mode and the owner that it has stored. A change of those waits out the
 //! earlier timeout instead of step 1, and is stored as `rights` describes. That is why timeouts are short, but
 //! for those of quiet directories (`gates`).
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -26,8 +25,9 @@ use allmend_format::inode::FileKind;
 use allmend_fs::{Attr, Entry, Permissions};
 use rustix::io::Errno;
 
+use super::grants::Granted;
 use super::inodes::{File, Inode};
-use super::receipts::{Receipts, WAIT_MAX};
+use super::receipts::WAIT_MAX;
 use super::rights::{StoredRights, rights_in};
 use super::{Cache, count};
 use crate::protocol::abi;
@@ -58,11 +58,6 @@ pub struct Attributes {
     settled_from: Cell<Option<Instant>>,
     /// Since when no reply has changed `told`.
     told_since: Cell<Instant>,
-    /// Whether no reply has named the inode yet, and whether the only timeout so far has come with the first and with `told`.
-    is_new: Cell<bool>,
-    has_first_timeout: Cell<bool>,
-    /// If that had a timeout, the replies from which the kernel may be making the inode. It throws some away.
-    makers: RefCell<Option<Rc<Receipts>>>,
     /// The thread whose next request about this inode shows that `told` has been stored.
     stored_by: Cell<Option<u32>>,
     pub rights: StoredRights,
@@ -88,16 +83,15 @@ pub struct Attributes {
 impl Attributes {
     /// For an inode that the kernel is about to make from `attr`.
     pub fn new(attr: abi::Attr) -> Self {
+        let rights = StoredRights::default();
+        rights.note_mode(attr.mode, true);
         Self {
             told: attr.into(),
             // Another thread can find the new inode before it has its mode and its owner.
             settled_from: None.into(),
             told_since: now().into(),
-            is_new: false.into(),
-            has_first_timeout: false.into(),
-            makers: None.into(),
             stored_by: None.into(),
-            rights: StoredRights::default(),
+            rights,
             timeout_end: Instant::ZERO.into(),
             needs_expiry: false.into(),
             granted_to: 0.into(),
@@ -110,11 +104,6 @@ impl Attributes {
         }
     }
 
-    /// The same for one that a lookup has found, and that no reply has named.
-    pub fn found(attr: abi::Attr) -> Self {
-        Self { is_new: true.into(), ..Self::new(attr) }
-    }
-
     pub fn told(&self) -> abi::Attr {
         self.told.get()
     }
@@ -125,12 +114,13 @@ impl Attributes {
     }
 
     /// Notes what a reply is to say. False if it says the same as the last.
-    pub(super) fn replace(&self, new: abi::Attr) -> bool {
+    pub(super) fn replace(&self, new: abi::Attr, may_have_acl: bool) -> bool {
+        self.rights.note_mode(new.mode, may_have_acl);
         let old = self.told.replace(new);
         if rights_in(&new) != rights_in(&old) {
             self.rights.are_behind.set(true);
             if old.mode != 0 {
-                self.rights.doubt_running_checks();
+                self.rights.changed_at.set(Some(now()));
             }
         }
         if new != old {
@@ -143,17 +133,16 @@ impl Attributes {
         self.told_since.get().elapsed() >= time
     }
 
-    /// A request of `thread` names this inode, so that is made, and the thread has acted on its last reply.
+    /// A request of `thread` names this inode, so it has acted on its last reply.
     pub fn heard_from(&self, thread: u32) {
-        self.makers.take();
         if self.stored_by.get() == Some(thread) {
             self.settled_from.set(Some(Instant::ZERO));
         }
     }
 
     /// The same for a program's `LOOKUP` or `GETATTR`.
-    fn learn(&self, new: abi::Attr) {
-        if self.replace(new) && !planted(Bug::TornAttributes) {
+    fn learn(&self, new: abi::Attr, may_have_acl: bool) {
+        if self.replace(new, may_have_acl) && !planted(Bug::TornAttributes) {
             self.unsettle();
         }
         self.rights.withheld_since.take();
@@ -173,16 +162,10 @@ impl Attributes {
         self.rights.crossed_for.take();
     }
 
-    /// Whether what was last told has been sent in a reply that the kernel may store.
-    pub(super) fn is_stored(&self) -> bool {
-        self.settled_from.get().is_some()
-    }
-
     /// Notes that the inode may hold something else than `told`.
     pub(super) fn unsettle(&self) {
         self.settled_from.set(None);
         self.stored_by.take();
-        self.has_first_timeout.set(false);
     }
 
     pub(super) fn expiries(&self) -> u64 {
@@ -231,24 +214,20 @@ impl Inode {
 impl Cache {
     /// The attributes for the reply to a `GETATTR` of `thread`. The reply must follow at once.
     pub async fn tell(&self, inode: &Inode, attr: &Attr, thread: u32) -> Result<(abi::Attr, Timeout), Errno> {
+        inode.attributes.learn(to_wire(attr), attr.may_have_acl);
         self.tell_until(inode, to_wire(attr), attr.valid_until, thread).await
     }
 
     /// The same for a `LOOKUP`, which may have its directory locked. It leaves a long wait to the check that follows.
     pub async fn tell_found(&self, inode: &Inode, attr: &Attr, thread: u32) -> (abi::Attr, Timeout) {
-        if let Some(told) = self.tell_at_once(inode, attr, thread) {
+        if let Some(told) = self.tell_at_once(inode, &Attr { valid_until: Instant::ZERO, ..*attr }, thread) {
             return told;
         }
         self.kernel.note_waiter(thread);
         match Box::pin(self.store_rights(inode)).await {
             true => self.discard(inode, to_wire(attr), thread),
-            false => self.choose_step(inode, to_wire(attr), Instant::ZERO, thread, false),
+            false => self.choose_step(inode, to_wire(attr), Instant::ZERO, thread),
         }
-    }
-
-    /// Notes that the reply to a `LOOKUP` is about to name `inode`.
-    pub fn note_found(&self, inode: &Inode, thread: u32) {
-        inode.attributes.makers.borrow().iter().for_each(|makers| makers.add(self.receipts.expect(thread)));
     }
 
     /// [`Cache::tell`] for a check of permissions, which needs only these `rights`. The rest is as it was last told.
@@ -260,6 +239,7 @@ impl Cache {
     ) -> Result<(abi::Attr, Timeout), Errno> {
         let Permissions { mode, uid, gid, .. } = *rights;
         let new = abi::Attr { mode, uid, gid, ..inode.attributes.told() };
+        inode.attributes.learn(new, rights.acl.is_some());
         self.tell_until(inode, new, Instant::ZERO, thread).await
     }
 
@@ -267,27 +247,31 @@ impl Cache {
         &self,
         inode: &Inode,
         new: abi::Attr,
-        valid_until: Instant,
+        mut valid_until: Instant,
         thread: u32,
     ) -> Result<(abi::Attr, Timeout), Errno> {
-        inode.attributes.learn(new);
+        if inode.attributes.rights.may_be_blank.get() {
+            self.kernel.note_waiter(thread);
+            Box::pin(self.look_for_blank(inode)).await;
+            valid_until = Instant::ZERO;
+        }
         if inode.attributes.rights.may_differ() {
             self.kernel.note_waiter(thread);
             if Box::pin(self.insist_on_rights(inode)).await? {
                 return Ok(self.discard(inode, new, thread));
             }
             // The lock may have gone meanwhile.
-            return Ok(self.choose_step(inode, new, Instant::ZERO, thread, true));
+            return Ok(self.choose_step(inode, new, Instant::ZERO, thread));
         }
-        Ok(self.choose_step(inode, new, valid_until, thread, true))
+        Ok(self.choose_step(inode, new, valid_until, thread))
     }
 
     /// [`Cache::tell`], unless that would have to [store rights](Cache::store_rights) first.
     pub fn tell_at_once(&self, inode: &Inode, attr: &Attr, thread: u32) -> Option<(abi::Attr, Timeout)> {
         let new = to_wire(attr);
-        inode.attributes.learn(new);
+        inode.attributes.learn(new, attr.may_have_acl);
         (!inode.attributes.rights.may_differ())
-            .then(|| self.choose_step(inode, new, attr.valid_until, thread, false))
+            .then(|| self.choose_step(inode, new, attr.valid_until, thread))
     }
 
     /// Makes the reply that is due, of the three steps.
@@ -297,62 +281,52 @@ impl Cache {
         new: abi::Attr,
         valid_until: Instant,
         thread: u32,
-        is_getattr: bool,
     ) -> (abi::Attr, Timeout) {
         let state = &inode.attributes;
-        let is_new = state.is_new.take();
         let is_regular = new.mode & libc::S_IFMT == libc::S_IFREG;
         let would_resize = || is_regular && inode.is_size_in_use() && !inode.size.is_exactly(new.size);
         let is_settled = state.settled_from.get().is_some_and(|settled| settled <= now());
         // To store anything would open the gate for an instant.
         let shows_doubted = inode.has_doubted_names() && inode.timeout_may_be_running();
-        if (state.is_losing_link.get() || shows_doubted) && !state.rights.are_behind.get() {
+        // For a new `mtime` the caller would drop every page, and wait for those that are being filled.
+        let would_drop_pages = inode.reading.has_descriptors() && state.settled_from.get().is_none();
+        if (state.is_losing_link.get() || shows_doubted || would_drop_pages) && !state.rights.are_behind.get()
+        {
             return self.discard(inode, new, thread);
         }
         if is_settled && !would_resize() {
             state.rights.are_behind.set(false);
             inode.size.forget_others(new.size);
             inode.size.may_become(new.size);
-            return (new, self.grant(inode, valid_until, thread, is_getattr));
+            return (new, self.grant(inode, valid_until, thread));
         }
         let must_be_stored = state.rights.are_behind.get();
-        // To discard a repetition of the first reply could cross that, and leave the inode without a mode.
-        let would_tear = inode.timeout_may_be_running() && !state.has_first_timeout.get();
-        if would_resize() || !must_be_stored && would_tear {
+        if would_resize() || !must_be_stored && inode.timeout_may_be_running() {
             return self.discard(inode, new, thread);
         }
         if must_be_stored {
             // A notification would make the kernel discard this reply, or be undone by it.
             inode.file.receipts.add(self.receipts.expect(thread));
         }
-        let is_unsettled = state.settled_from.get().is_none();
-        if is_unsettled
-            && state.told() == new
-            && (!must_be_stored || state.rights.is_in_lull(self.receipts.expect(thread)))
-        {
-            state.settled_from.set(Some(now() + LATE_MAX));
-        }
         let has_asked_since = state.uncrossed.replace(Some(thread)) == Some(thread)
             || state.rights.crossed_for.get() == Some(thread)
             || state.expired_at.get() == Instant::ZERO
             || state.expired_at.get().elapsed() >= LATE_MAX;
+        let is_unsettled = state.settled_from.get().is_none();
+        if is_unsettled && state.told() == new && (!must_be_stored || has_asked_since) {
+            state.settled_from.set(Some(now() + LATE_MAX));
+        }
         // After a new mode another may follow, which would have to wait the timeout out.
         let is_calm = !must_be_stored && inode.writers.get() == 0 && state.rights.have_stood();
         if thread != 0 && has_asked_since && is_calm && state.told() == new {
             state.stored_by.set(Some(thread));
         }
         self.offer(inode, new, thread);
-        if !is_new || !self.kernel.can_expire_names() {
-            return (new, Timeout::NONE);
-        }
-        state.makers.replace(Some(Rc::default()));
-        state.has_first_timeout.set(true);
-        (new, self.grant(inode, valid_until, thread, false))
+        (new, Timeout::NONE)
     }
 
     /// For a reply that the kernel is to show to its caller, and not to store.
     pub fn discard(&self, inode: &Inode, attr: abi::Attr, thread: u32) -> (abi::Attr, Timeout) {
-        inode.attributes.is_new.set(false);
         // If the kernel has just dropped the inode, it makes a new one from these.
         inode.size.mention(attr.size);
         if !self.try_expire(inode) {
@@ -369,7 +343,7 @@ impl Cache {
 
     /// The attributes for the node's own `stat`, once no timeout runs.
     pub fn tell_ourselves(&self, inode: &Inode, attr: &Attr, thread: u32) -> (abi::Attr, Timeout) {
-        inode.attributes.replace(to_wire(attr));
+        inode.attributes.replace(to_wire(attr), attr.may_have_acl);
         inode.attributes.unsettle();
         inode.size.mention(attr.size);
         self.lowered_by(inode, attr.size, thread);
@@ -417,6 +391,7 @@ impl Cache {
     /// The attributes for the reply to a `CREATE`, from which the kernel makes the inode whenever `thread` runs.
     pub fn tell_first(&self, inode: &Inode, attr: &Attr, thread: u32) -> (abi::Attr, Timeout) {
         inode.attributes.told.set(to_wire(attr));
+        inode.attributes.rights.note_mode(to_wire(attr).mode, attr.may_have_acl);
         self.set_by(inode, attr.size, thread);
         (to_wire(attr), Timeout::NONE)
     }
@@ -439,11 +414,8 @@ impl Cache {
         let old = inode.attributes.told.replace(new);
         if rights_in(&old) != rights_in(&new) {
             inode.attributes.rights.on_their_way.replace(Some(self.receipts.expect(thread)));
-            // This node's own `chmod` removes no ACL, so a file that had none is spared the doubt.
-            if inode.attributes.rights.acl.borrow().is_some() {
-                inode.attributes.rights.doubt_running_checks();
-            }
         }
+        inode.attributes.rights.note_mode(new.mode, attr.may_have_acl);
         inode.attributes.unsettle();
         inode.attributes.told_since.set(now());
         match attr.kind {
@@ -470,10 +442,6 @@ impl Cache {
         let (ask_thread, pace) = (now() + WAIT_MAX, Pace::default());
         for inode in file.inodes() {
             pace.step().await;
-            let makers = inode.attributes.makers.borrow().clone();
-            if let Some(makers) = makers.filter(|it| !it.are_in() && inode.attributes.needs_expiry()) {
-                Box::pin(makers.wait(&*self.kernel)).await;
-            }
             // If the kernel has no such inode, then either it is about to say that it has forgotten it, or it has
             // yet to act on the reply that names it. Only asking again can tell.
             let mut has_run = false;
@@ -499,31 +467,23 @@ impl Cache {
         let is_expired = self.kernel.expire_attributes(inode.id);
         if is_expired {
             inode.attributes.expired();
-            if inode.attributes.makers.borrow().as_ref().is_some_and(|makers| !makers.are_in()) {
-                inode.attributes.rights.are_behind.set(true);
-                self.doubt_names_of(&inode.file, |it| it.id == inode.id);
-            }
         }
         is_expired
     }
 
-    pub(super) fn grant(
-        &self,
-        inode: &Inode,
-        valid_until: Instant,
-        thread: u32,
-        is_getattr: bool,
-    ) -> Timeout {
+    pub(super) fn grant(&self, inode: &Inode, valid_until: Instant, thread: u32) -> Timeout {
         let (state, is_directory) = (&inode.attributes, inode.file.id.is_directory());
         // A directory's made-up attributes cannot come late once the replies that make its inode are in.
-        let is_guess = state.is_placeholder && !(is_directory && is_getattr && inode.finders.are_in());
-        if is_guess || !(state.no_timeout_until.get()..valid_until).contains(&now()) {
+        let is_guess = state.is_placeholder && !(is_directory && inode.finders.are_in());
+        let is_read = inode.reading.has_descriptors();
+        if is_guess || is_read || !(state.no_timeout_until.get()..valid_until).contains(&now()) {
             return Timeout::NONE;
         }
         inode.note_kept();
         state.granted_to.set(thread);
+        self.note_grant(thread, Granted::Attributes(inode.id));
         if is_directory {
-            return self.open_gate(inode, valid_until, thread, is_getattr);
+            return self.open_gate(inode, valid_until, thread);
         }
         state.note_timeout(now() + MOMENT);
         Timeout { length: MOMENT - self.kernel.timeout_rounding(), deadline: valid_until }

@@ -25,6 +25,6 @@ impl Cache {
             }
         }
         // Older kernels write back copies, for which that call does not wait.
-        self.features.drops_after_write_back || self.finish_write_backs(&inodes, &bytes).await.is_ok()
+        self.features.habits.drops_after_write_back || self.finish_write_backs(&inodes, &bytes).await.is_ok()
     }
 }

@@ -6,8 +6,10 @@
 //!    old attributes stored once more, without one, by a `stat` of its own. If that fails, the timeout is waited out.
 //! 3. **The kernel keeps a directory's ACL.** It forgets that whenever it asks for the attributes (`fuse_perm_getattr`), so no
 //!    check goes by it for longer than by those.
-//! 4. **The watchdog takes both back when the lease ends.** The kernel shows an ACL without a check, and a thread that is slow
-//!    to run starts its timeout late.
+//! 4. **The watchdog takes both back when the lease ends.** The kernel shows an ACL without a check, and a thread that has been
+//!    slow to run has started its timeout late.
+//! 5. **That can cross a lookup's reply which is making the inode anew,** and leave it with no rights for anybody (`fuse_iget`).
+//!    So the node looks at such an inode before the next check.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -93,26 +95,19 @@ pub struct Gates {
     posted: RefCell<VecDeque<(NodeId, Posted)>>,
     /// When the last timeout ends.
     end: Cell<Instant>,
+    lease_end: Cell<Instant>,
 }
 
 impl Cache {
     /// The timeout for a reply to `thread` with the attributes of `dir`, which the file system allows until `valid_until`.
-    ///
-    /// Only a `GETATTR` gets a long one. The reply to a `LOOKUP` can make an inode anew, which no notification has reached.
-    pub(super) fn open_gate(
-        &self,
-        dir: &Inode,
-        valid_until: Instant,
-        thread: u32,
-        is_getattr: bool,
-    ) -> Timeout {
+    pub(super) fn open_gate(&self, dir: &Inode, valid_until: Instant, thread: u32) -> Timeout {
         let (gate, rounding) = (dir.gate(), self.kernel.timeout_rounding());
         if gate.is_ending() || dir.has_doubted_names() && !planted(Bug::GateOpensInDoubt) {
             return Timeout::NONE;
         }
         let quiet = if gate.was_long.get() { QUIET_AGAIN } else { QUIET };
         let is_quiet = dir.attributes.has_stood_for(quiet) || !self.kernel.awaits_quiet();
-        let may_be_long = is_getattr && is_quiet && self.kernel.can_expire_names();
+        let may_be_long = is_quiet && self.kernel.can_expire_names();
         let is_posted = (may_be_long || dir.entries().has_trusted()) && self.post(dir);
         let is_long = may_be_long && is_posted;
         let length = if is_long { valid_until.saturating_duration_since(now()) } else { MOMENT - rounding };
@@ -132,7 +127,7 @@ impl Cache {
     pub fn keep_acl(&self, inode: &Inode, is_current: impl FnOnce() -> bool) -> bool {
         let is_wanted = inode.file.id.is_directory() && self.kernel.can_expire_names();
         // In this order, or a pause between the two would hide it from the watchdog.
-        let is_kept = is_wanted && inode.attributes.rights.have_stood() && self.post(inode) && is_current();
+        let is_kept = is_wanted && !inode.attributes.rights.may_differ() && self.post(inode) && is_current();
         if is_kept {
             inode.note_kept();
         }
@@ -156,6 +151,19 @@ impl Cache {
         }
         dir.gate().is_posted.set(true);
         true
+    }
+
+    /// Rule 5, for a lease that is about to get a new `end`. No check has been answered since the old one.
+    pub fn note_lease_end(&self, end: Instant) {
+        let old_end = self.gates.lease_end.replace(end);
+        if now() < old_end {
+            return;
+        }
+        for dir in self.gates.posted.borrow().iter().filter_map(|(id, _)| self.inode(*id)) {
+            if !dir.finders.are_in() || dir.finders.in_since().is_some_and(|since| since >= old_end) {
+                dir.attributes.rights.may_be_blank.set(true);
+            }
+        }
     }
 
     /// For a call that has changed the names in `dir`, and whose reply the kernel will get. That marks the times invalid by
@@ -212,3 +220,6 @@ impl Cache {
         sleep_until(self.gates.end.get()).await;
     }
 }
+
+#[cfg(test)]
+mod tests;

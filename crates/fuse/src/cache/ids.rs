@@ -15,10 +15,8 @@ use crate::protocol::abi::NodeId;
 use crate::tables::Tables;
 use crate::tables::inodes::InodeRecord;
 
-#[derive(Default)]
 pub struct Ids {
-    /// `None` on a mount that an earlier release has begun. Its kernel never asks for a handle's file, and its ids are counted.
-    handles: Option<FileHandles>,
+    handles: FileHandles,
     /// The forgotten inodes that a task may still hold.
     lingering: FxHashMap<NodeId, Weak<Inode>>,
     /// The inodes that a takeover has disowned, and that the kernel may still have.
@@ -26,12 +24,8 @@ pub struct Ids {
 }
 
 impl Ids {
-    pub fn new(handles: Option<FileHandles>) -> Self {
-        Self { handles, ..Self::default() }
-    }
-
-    pub fn are_counted(&self) -> bool {
-        self.handles.is_none()
+    pub fn new(handles: FileHandles) -> Self {
+        Self { handles, lingering: FxHashMap::default(), disowned: FxHashMap::default() }
     }
 
     /// An id for a further inode of `file`, which has so many `aliases`. Every node prefers the same one, since an NFS
@@ -44,7 +38,7 @@ impl Ids {
     }
 
     pub fn generation(&self, id: NodeId, file: FileId) -> u32 {
-        self.handles.filter(|_| id != NodeId::ROOT).map_or(0, |handles| handles.generation(id.0, file))
+        if id == NodeId::ROOT { 0 } else { self.handles.generation(id.0, file) }
     }
 
     pub fn lingers(&self, id: NodeId) -> bool {

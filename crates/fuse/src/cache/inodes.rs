@@ -28,12 +28,13 @@ use super::gates::Gate;
 use super::ids::Ids;
 use super::names::{Names, Trust};
 use super::pages::{Filled, Pages};
+use super::reading::Reading;
 use super::receipts::Receipts;
 use super::size::Size;
 use crate::protocol::abi::{Attr, NodeId};
 use crate::protocol::reply::{Entry, Timeout};
-use crate::tables::Tables;
 use crate::tables::inodes::InodeRecord;
+use crate::tables::{Header, Tables};
 
 /// A name in one of the kernel's directories.
 pub type Name = (NodeId, Bytes);
@@ -48,12 +49,17 @@ pub struct Inode {
     pub attributes: Attributes,
     pub size: Size,
     pub filled: Filled,
+    pub reading: Reading,
+    pub tail: RefCell<super::tails::Tail>,
     pub trust: Trust,
     directory: Option<Box<Directory>>,
     pub(super) exposure: RefCell<Option<Box<Exposure>>>,
-    /// The open descriptors, and of those the ones that can write and the ones of running programs.
+    /// The open descriptors, and of those the ones that can read and that can write. An abandoned call prolongs its own.
     pub opens: Cell<u32>,
+    pub readers: Cell<u32>,
     pub writers: Cell<u32>,
+    /// What gives `ETXTBSY`: the descriptors that the kernel has not released, of writers and of running programs.
+    pub live_writers: Cell<u32>,
     pub executions: Cell<u32>,
     /// Its one name, unless it has lost that. Only a FIFO or a socket can have more.
     names: RefCell<Vec<Name>>,
@@ -61,7 +67,6 @@ pub struct Inode {
     pub(super) last_parent: Cell<NodeId>,
     /// Whether the kernel may take it for dead: it was made for one call alone, or this kernel has removed the directory.
     pub is_private: Cell<bool>,
-    pub overlays_copy: Cell<OverlaysCopy>,
     /// Whether it was made for a file handle, and has yet to get a name.
     pub is_anonymous: Cell<bool>,
     /// Its file, if the kernel has gone on using it after removing its name.
@@ -73,7 +78,8 @@ pub struct Inode {
     pub finders: Receipts,
     /// How many of those there have been.
     pub times_found: Cell<u64>,
-    /// The directories below it that are hidden because it could not be followed.
+    /// Whether it is hidden because it could not be followed, and the directories below it that are too.
+    pub is_hidden: Cell<bool>,
     pub hidden_below: RefCell<BTreeSet<u64>>,
     /// The replies that have named it, less those that the kernel has forgotten.
     lookups: Cell<u64>,
@@ -107,21 +113,7 @@ pub struct File {
     pub presence: OnceCell<Option<Rc<Presence>>>,
 }
 
-/// The copy that an overlay may have of an inode's attributes.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum OverlaysCopy {
-    /// The file has since been changed through another inode. The copy has at least this size.
-    Old(u64),
-    Taken,
-    Untaken,
-}
-
 impl Inode {
-    /// Keeps the worst that is known, since an overlay need not copy again when it finds a name again.
-    pub fn note_overlays_copy(&self, copy: OverlaysCopy) {
-        self.overlays_copy.update(|known| known.min(copy));
-    }
-
     /// A reply that names it. The dentry gets no timeout.
     pub fn entry(&self, attributes: (Attr, Timeout)) -> Entry {
         Entry::new(self.id, self.generation, attributes)
@@ -216,7 +208,6 @@ struct Parent {
     was: Option<FileId>,
 }
 
-#[derive(Default)]
 pub struct Inodes {
     by_id: FxHashMap<NodeId, Rc<Inode>>,
     /// Users choose the names, so this hash has a random key. Never walk it: a simulation would not repeat.
@@ -228,26 +219,43 @@ pub struct Inodes {
     /// By file, the anonymous inode that its next new name will get. Directories get theirs by being followed.
     anonymous: FxHashMap<FileId, NodeId>,
     pub ids: Ids,
-    /// The last rank, which is also the last id where those are counted.
-    last_id: u64,
+    last_rank: u64,
     /// The last rank of those that an earlier process has given the kernel.
     last_restored: u64,
     tables: Option<Rc<Tables>>,
 }
 
 impl Inodes {
-    pub fn new(root: FileId, handles: Option<FileHandles>) -> Self {
-        let mut inodes = Self { ids: Ids::new(handles), ..Self::default() };
+    pub fn new(root: FileId, handles: FileHandles) -> Self {
+        let (by_id, by_name, files, parents, lost_parents, anonymous, tables) = Default::default();
+        let ids = Ids::new(handles);
+        let mut inodes = Self {
+            by_id,
+            by_name,
+            files,
+            parents,
+            lost_parents,
+            anonymous,
+            ids,
+            last_rank: 0,
+            last_restored: 0,
+            tables,
+        };
         inodes.insert(NodeId::ROOT, root, Attributes::new(Attr::default()), None);
         inodes
     }
 
-    /// Gives each further inode a record in `tables`, and if ids are counted one after `last_id`.
-    pub fn keep_in(&mut self, tables: Rc<Tables>, last_id: u64) {
+    pub(super) fn header(&self) -> Option<Header> {
+        self.tables.as_ref().map(|tables| tables.header)
+    }
+
+    pub(super) fn tables(&self) -> Option<&Tables> {
+        self.tables.as_deref()
+    }
+
+    /// Gives each further inode a record in `tables`.
+    pub fn keep_in(&mut self, tables: Rc<Tables>) {
         self.tables = Some(tables);
-        if self.ids.are_counted() {
-            self.last_id = last_id.max(self.last_id);
-        }
     }
 
     /// All of them, oldest first.
@@ -328,13 +336,8 @@ impl Inodes {
 
     /// Makes an inode for a reply, which is counted. It has no name yet.
     pub fn add(&mut self, file: FileId, attributes: Attributes) -> Rc<Inode> {
-        let id = match self.ids.are_counted() {
-            true => NodeId(self.last_id + 1),
-            false => {
-                let aliases = self.files.get(&file).map_or(0, |file| file.inodes.borrow().len());
-                self.ids.choose(file, aliases, |id| self.by_id.contains_key(&id))
-            }
-        };
+        let aliases = self.files.get(&file).map_or(0, |file| file.inodes.borrow().len());
+        let id = self.ids.choose(file, aliases, |id| self.by_id.contains_key(&id));
         self.add_as(id, file, attributes)
     }
 
@@ -367,7 +370,7 @@ impl Inodes {
 
     /// Makes an inode that an earlier process has given the kernel. It has no name yet.
     pub(super) fn restore(&mut self, record: InodeRecord, attributes: Attributes) -> Rc<Inode> {
-        self.last_restored = self.last_id + 1;
+        self.last_restored = self.last_rank + 1;
         self.insert(record.id(), record.file(), attributes, Some(record))
     }
 
@@ -392,7 +395,7 @@ impl Inodes {
                 presence,
             })
         };
-        self.last_id += 1;
+        self.last_rank += 1;
         // The orphans of the last inode with this id have their names in this one.
         if let Some(dir) = self.parents.get_mut(&node).and_then(|parent| parent.was.take()) {
             self.drop_lost_parent(dir, node);
@@ -400,9 +403,8 @@ impl Inodes {
         let inode = Rc::new(Inode {
             id: node,
             generation: self.ids.generation(node, id),
-            rank: self.last_id,
+            rank: self.last_rank,
             is_anonymous: Cell::default(),
-            overlays_copy: Cell::new(OverlaysCopy::Untaken),
             file: self.files.entry(id).or_insert_with(new_file).clone(),
             size: Size::new(attributes.told().size),
             attributes,
@@ -411,8 +413,12 @@ impl Inodes {
             directory: id.is_directory().then(Box::default),
             exposure: RefCell::default(),
             opens: Cell::default(),
+            readers: Cell::default(),
+            tail: RefCell::default(),
             writers: Cell::default(),
+            live_writers: Cell::default(),
             executions: Cell::default(),
+            reading: Reading::default(),
             names: RefCell::new(Vec::with_capacity(1)),
             last_parent: Cell::new(NodeId::ROOT),
             is_private: Cell::default(),
@@ -420,6 +426,7 @@ impl Inodes {
             displaced: RefCell::default(),
             finders: Receipts::default(),
             times_found: Cell::default(),
+            is_hidden: Cell::default(),
             hidden_below: RefCell::default(),
             lookups: Cell::new(record.map_or(1, InodeRecord::lookups)),
             record,
@@ -557,7 +564,7 @@ impl Inodes {
     }
 
     /// The names last used on the way from the root to `file`.
-    pub(super) fn path(&self, file: FileId) -> Option<Vec<u8>> {
+    pub fn path(&self, file: FileId) -> Option<Vec<u8>> {
         let (mut inode, mut path) = (self.file(file)?.inodes().pop()?, Vec::new());
         while inode.id != NodeId::ROOT && path.len() < libc::PATH_MAX as usize {
             let (parent, name) = inode.names.borrow().last()?.clone();

@@ -21,6 +21,7 @@ use allmend_format::FileId;
 use bytes::Bytes;
 use rustix::io::Errno;
 
+use super::grants::Granted;
 use super::inodes::{File, Inode, Name};
 use super::receipts::{Receipts, WAIT_MAX};
 use super::{Cache, count};
@@ -163,6 +164,7 @@ impl Cache {
         }
         trust.standing.set(Standing::Trusted);
         trust.receipts.add(self.receipts.expect(thread));
+        self.note_grant(thread, Granted::Name);
         count(&self.counters.names_trusted);
         Some(Timeout::FOR_GOOD)
     }

@@ -1,6 +1,6 @@
-//! The page cache, which only mappings and `splice` use.
+//! The page cache, which mappings, `splice` and cached reads (`reading`) use. A file's pages go before its lock does.
 //!
-//! The kernel dirties a mapped page without telling us, and later writes all of it back. That is a write like any
+//! On a mount with writable mappings, the kernel dirties a mapped page without telling us, and later writes all of it back. That is a write like any
 //! other only if nothing else has changed those bytes since the page was filled. So while a file is open here in a
 //! way that allows a shared writable mapping:
 //!
@@ -26,11 +26,11 @@ use rustix::io::Errno;
 use tokio::sync::{Notify, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 pub(super) use self::write_backs::WriteBacks;
+use super::cuts::Cuts;
 use super::inodes::{File, Inode};
 use super::pieces::{PIECES_MAX, Pieces};
 use super::pinners::Pinners;
 use super::witnesses::Witnesses;
-use super::zeroing::Readers;
 use super::{Cache, count};
 use crate::protocol::abi::NodeId;
 use crate::protocol::notification::Notification;
@@ -67,8 +67,10 @@ pub struct Pages {
     pub were_written: Cell<bool>,
     pub pinners: Pinners,
     pub witnesses: Witnesses,
-    pub readers: Readers,
+    /// The last thread that has asked for one.
+    pub last_reader: Cell<Option<u32>>,
     pub pieces: Pieces,
+    pub(super) cuts: Cuts,
     /// Held while they are written back for a reader.
     pub(super) cleaning: tokio::sync::Mutex<()>,
     /// Shared by fills. Exclusive to whoever needs some pages to be absent, and to stay so.
@@ -116,6 +118,7 @@ enum Punch {
 struct Locked {
     /// The number of the `READ`, which can be abandoned.
     read: u64,
+    sender: u32,
     inode: NodeId,
     bytes: Range<u64>,
 }
@@ -127,6 +130,10 @@ pub struct Filled {
     fills: Cell<u32>,
     /// The lengths of the fills since it was empty, added up.
     sum: Cell<u64>,
+    /// Where the last one ended.
+    last_end: Cell<u64>,
+    /// Of the fills since [`Cache::trim_pages`] last began, the first offset and the lengths.
+    since_trim: Cell<(u64, u64)>,
 }
 
 impl Filled {
@@ -154,6 +161,9 @@ impl Filled {
         let (start, end) = if self.is_empty() { (bytes.start, bytes.end) } else { self.bytes.get() };
         self.bytes.set((start.min(bytes.start), end.max(bytes.end)));
         self.fills.update(|fills| fills.wrapping_add(1));
+        self.last_end.set(bytes.end);
+        self.since_trim
+            .update(|(first, sum)| (first.min(bytes.start), sum.saturating_add(bytes.end - bytes.start)));
     }
 }
 
@@ -315,6 +325,11 @@ impl Pages {
         self.locked.borrow().iter().any(|locked| locked.inode == inode.id)
     }
 
+    /// Whether the `READ` with this number is one of them.
+    pub(super) fn has_fill(&self, unique: u64) -> bool {
+        self.locked.borrow().iter().any(|locked| locked.read == unique)
+    }
+
     /// Whether it has fills, and nobody holds those off who could be waiting for a write-back.
     pub(super) fn has_fills_under_way(&self, inode: &Inode) -> bool {
         self.has_fills(inode) && self.phase.get() < Phase::Closed && self.turn.try_read().is_ok()
@@ -375,13 +390,28 @@ impl Cache {
     }
 
     /// Notes a `READ` that has locked all the pages of `bytes`.
-    pub fn begin_fill<'a>(&self, inode: &'a Inode, bytes: Range<u64>, unique: u64) -> Fill<'a> {
+    pub fn begin_fill<'a>(&self, inode: &'a Inode, bytes: Range<u64>, unique: u64, sender: u32) -> Fill<'a> {
         inode.sift_truncators();
-        let (pages, locked) =
-            (inode.file.pages(), Locked { read: unique, inode: inode.id, bytes: self.pages_of(bytes) });
+        let (pages, bytes) = (inode.file.pages(), self.pages_of(bytes));
+        let locked = Locked { read: unique, sender, inode: inode.id, bytes };
         pages.locked.borrow_mut().push(locked.clone());
         pages.arrival.notify_waiters();
         Fill { inode, locked }
+    }
+
+    /// Waits for the fills of `file` whose senders have ended. Those are soon abandoned, so unlike a running program's they
+    /// end even while another node keeps the lock.
+    pub(super) async fn outlast_orphaned_fills(&self, file: &File) {
+        let pages = file.pages();
+        let mut orphans = pages.locked.borrow().clone();
+        orphans.retain(|fill| self.kernel.has_ended(fill.sender));
+        if !orphans.is_empty() {
+            pause_for(
+                READING_AHEAD_MAX,
+                pages.until(|| !orphans.iter().any(|fill| pages.has_fill(fill.read))),
+            )
+            .await;
+        }
     }
 
     /// Waits until pages of `inode` may be filled.
@@ -440,6 +470,9 @@ impl Cache {
     pub async fn drop_pages(&self, file: &File, bytes: Range<u64>, chosen: impl Fn(&Inode) -> bool) {
         let bytes = self.pages_of(bytes);
         let has_some = |inode: &Inode| chosen(inode) && inode.filled.touches(&bytes);
+        if self.features.caches_reads && file.any_inode(has_some) {
+            file.inodes().iter().filter(|it| has_some(it)).for_each(|it| self.leave_pages_if_closed(it));
+        }
         if file.any_inode(has_some) {
             let inodes: Vec<_> = file.inodes().into_iter().filter(|inode| has_some(inode)).collect();
             Box::pin(self.dropping(&inodes, &bytes, self.drop_around(file.pages(), &inodes, &bytes))).await;
@@ -451,6 +484,23 @@ impl Cache {
     pub async fn drop_pages_in_turn(&self, file: &File) {
         let _turn = if file.is_mapped() { Some(self.turns_to_drop.acquire().await) } else { None };
         self.drop_pages(file, WHOLE_FILE, |_| true).await;
+    }
+
+    /// Drops the clean pages of `inode`, or their first half if it is being read to its end. Fills go on meanwhile, and this
+    /// waits for those whose pages it meets. Only one may run at a time.
+    pub(super) async fn trim_pages(&self, inode: &Inode) {
+        let (filled, (start, end)) = (&inode.filled, inode.filled.bytes.get());
+        let is_stream = filled.last_end.get() == end && filled.bytes_at_most() == end - start;
+        let bytes = self.pages_of(start..if is_stream { start.midpoint(end) } else { end });
+        filled.since_trim.set((u64::MAX, 0));
+        count(&self.counters.pages_dropped);
+        self.kernel.notify(Notification::DropPages(inode.id, bytes.clone())).await;
+        self.has_missed_pages.update(|has| has || self.kernel.is_cut_off());
+        let (first, sum) = filled.since_trim.get();
+        filled.sum.update(|all| all.min(sum.saturating_add(end - bytes.end)));
+        filled.bytes.update(|(start, end)| (first.min(bytes.end).clamp(start, end), end));
+        inode.recount_exposure();
+        inode.file.pages().change.notify_waiters();
     }
 
     /// Starts to drop pages that may show `bytes` which the file has lost.
@@ -470,7 +520,12 @@ impl Cache {
         let is_wanted =
             |inode: &Inode| !inode.filled.is_empty() && (recall.keep.is_none() || file.is_mapped());
         let is_short = |inode: &Inode| inode.is_size_in_use() && !inode.size.has_reached(recall.size());
+        let mut _lulls = Vec::new();
+        if recall.keep.is_none() && file.has_cached_readers() {
+            recall.serving(Box::pin(async { _lulls = self.lull_reads(file).await })).await;
+        }
         if file.any_inode(is_wanted) {
+            file.inodes().iter().for_each(|inode| self.leave_pages_if_closed(inode));
             if file.is_mapped() {
                 file.pages().outlast_hold().await;
             }
@@ -547,13 +602,21 @@ impl Cache {
         }
         for (inode, fills) in inodes.iter().zip(fills) {
             let (start, end) = inode.filled.bytes.get();
-            if inode.filled.fills.get() == fills && bytes.start <= start && end <= bytes.end {
-                inode.filled.bytes.take();
+            if inode.filled.fills.get() != fills || bytes.end < end {
+                continue;
+            } else if bytes.start <= start {
+                self.note_emptied(inode);
                 self.wake_waiters_soon(inode);
-                inode.recount_exposure();
-                inode.file.pages().change.notify_waiters();
+            } else if self.features.caches_reads {
+                inode.filled.bytes.set((start, end.min(bytes.start)));
             }
         }
+    }
+
+    pub(super) fn note_emptied(&self, inode: &Inode) {
+        inode.filled.bytes.take();
+        inode.recount_exposure();
+        inode.file.pages().change.notify_waiters();
     }
 
     /// Drops the pages of `bytes` that no unanswered request has locked, starting again whenever another arrives.

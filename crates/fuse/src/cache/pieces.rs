@@ -4,10 +4,12 @@
 //! least one. No request says that more will follow, so the node looks at the length of the call.
 //! None of this is needed where `fs.fuse.max_pages_limit` is as high as our packages set it.
 //!
-//! If the buffer is in the caller's private memory, the first piece writes all of it, *ahead*, and the others are only
-//! answered. So neither a kill nor another node can tear it.
+//! The first piece writes all of the call, *ahead*, from the caller's memory, and the others are only answered. So neither
+//! a kill nor another node can tear it.
 //!
-//! Any other buffer can vanish meanwhile. Then each piece of an append writes its own bytes,
+//! That cannot be done for an asynchronous call, or a buffer in a mapping of this mount. Then a call of many segments fails,
+//! as does whatever may be a piece of a hidden caller's.
+//! One that is cut for its length goes on. Each piece of such an append writes its own bytes,
 //! and only directly behind the piece before it. If the file ends elsewhere by then,
 //! the piece fails, and the call returns the count of those before it. To make that rare, a recall of the lock and a
 //! write through another inode wait for the last piece. So a wrong look costs time or a short count, and never a byte.

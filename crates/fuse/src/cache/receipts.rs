@@ -14,6 +14,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use allmend_env::{Bug, Instant, now, planted, sleep, sleep_until, spawn};
+use futures::future::join_all;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
@@ -56,12 +57,20 @@ impl Receipt {
     }
 
     async fn collect(&self, kernel: &dyn Kernel, is_urgent: bool) {
-        if self.is_in() {
-            return;
+        if !self.is_in() {
+            self.collect_unless(self.arrival.notified(), kernel, is_urgent).await;
         }
+    }
+
+    /// Waits until the thread has run, counting from now. Another waiter's evidence may be older, and so does not count.
+    pub(super) async fn wait_from_now(&self, kernel: &dyn Kernel) {
+        self.collect_unless(self.left(), kernel, true).await;
+    }
+
+    async fn collect_unless(&self, sign: impl Future<Output = ()>, kernel: &dyn Kernel, is_urgent: bool) {
         tokio::select! {
             biased;
-            () = self.arrival.notified() => {}
+            () = sign => {}
             () = kernel.has_run(self.thread) => {}
             () = self.out_of_sight(kernel, is_urgent) => {}
         }
@@ -158,6 +167,7 @@ impl Cache {
         loop {
             sleep(WAIT_MAX / 2).await;
             let Some(cache) = this.upgrade().filter(|cache| !cache.is_unmounted.get()) else { return };
+            cache.sift_grants();
             let awaited = cache.receipts.0.borrow();
             for receipt in awaited.values().filter_map(Weak::upgrade).filter(|receipt| !receipt.is_in()) {
                 receipt.rounds.update(|rounds| rounds + 1);
@@ -197,5 +207,11 @@ impl Receipts {
         for receipt in receipts {
             receipt.wait(kernel).await;
         }
+    }
+
+    /// The same for those of many threads that may all be running. Each takes some ticks of the clock.
+    pub(super) async fn wait_together(&self, kernel: &dyn Kernel) {
+        let receipts = self.0.borrow().clone();
+        join_all(receipts.iter().map(|receipt| receipt.wait(kernel))).await;
     }
 }

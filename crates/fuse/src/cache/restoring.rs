@@ -14,7 +14,7 @@ use super::{Attributes, Cache};
 use crate::kernel::LAST_SIZE;
 use crate::protocol::abi::NodeId;
 use crate::protocol::notification::Notification;
-use crate::tables::{Field, Tables};
+use crate::tables::Tables;
 
 /// How many inodes one call looks at, and how many such calls run at once.
 const REVIEW_BATCH: usize = 2048;
@@ -23,7 +23,7 @@ const REVIEWERS: usize = 4;
 impl Cache {
     /// Adds the inodes in `tables`, and keeps those up to date from now on. There may be millions.
     pub async fn restore(&self, tables: &Rc<Tables>) {
-        self.inodes.borrow_mut().keep_in(tables.clone(), tables.header.get(Field::LastInode));
+        self.inodes.borrow_mut().keep_in(tables.clone());
         let (mut restored, pace) = (Vec::new(), Pace::default());
         for record in tables.inode_records() {
             pace.step().await;
@@ -37,7 +37,9 @@ impl Cache {
             pace.step().await;
             let record = inode.record.expect("it was made from one");
             inode.attributes.rights.are_behind.set(true);
-            inode.note_overlays_copy(super::inodes::OverlaysCopy::Taken);
+            if record.may_have_lost_acl() {
+                inode.attributes.rights.doubt_running_checks();
+            }
             if record.told().mode & libc::S_IFMT == libc::S_IFREG {
                 for size in [0, LAST_SIZE] {
                     inode.size.may_become(size);
@@ -47,6 +49,9 @@ impl Cache {
             }
             if record.may_have_pages() {
                 inode.filled.may_be_anything();
+            }
+            if self.features.caches_reads {
+                inode.reading.inherit();
             }
             inode.is_private.set(record.is_dead());
             match record.place() {
@@ -61,7 +66,7 @@ impl Cache {
 
     /// Forgets an inode that the kernel still has, so that every request for it fails.
     pub fn disown(&self, inode: Rc<Inode>) {
-        inode.record.filter(|_| !self.inodes.borrow().ids.are_counted()).inspect(|record| record.disown());
+        inode.record.inspect(|record| record.disown());
         self.forget(inode.id, u64::MAX);
         // Its file handle is stale for as long as the kernel has it. Without a dentry that ends at its last close.
         if let Some((parent, name)) = inode.name().filter(|_| !inode.file.id.is_directory()) {
@@ -78,11 +83,14 @@ impl Cache {
     /// Expires the names of restored `inodes`, and finds which have the mode and the owner that they were told. The earlier
     /// process's replies must have taken effect. Whatever is left takes a call of the node's own for each inode that a
     /// program uses, and a busy mount asks for those faster than they can be made.
-    pub async fn review(&self, inodes: &[Rc<Inode>]) {
+    ///
+    /// `has_size` hears of each size that the kernel is seen to have.
+    pub async fn review(&self, inodes: &[Rc<Inode>], has_size: impl Fn(NodeId, u64)) {
         let review = async |batch: &[Rc<Inode>]| {
             let seen = self.kernel.review(batch.iter().map(|inode| inode.id).collect()).await;
-            for (inode, rights) in batch.iter().zip(seen.into_iter().flatten()) {
-                let state = &inode.attributes;
+            for (inode, seen) in batch.iter().zip(seen.into_iter().flatten()) {
+                let (state, (rights, size)) = (&inode.attributes, seen.unzip());
+                size.inspect(|size| has_size(inode.id, *size));
                 if rights == Some(rights_in(&state.told())) && !state.rights.are_being_stored() {
                     state.rights.are_behind.set(false);
                 }

@@ -6,18 +6,17 @@
 //! 1. **No program is told of a new mode or owner until the node has seen the inode have it.** The node stores it by a
 //!    `stat` of its own, which it repeats until then. Writes and ACLs, whose replies would cross that, wait meanwhile.
 //! 2. **The kernel keeps no ACL of a file.** It would show one without a timeout (`get_inode_acl`). For directories, see `gates`.
+//! 3. **Nor does it keep that a directory has none, once it may have lost one.** A check reads the mode and then the ACL, and
+//!    without one goes by the mode alone (`acl_permission_check`). Nothing shows that a check which has read the old mode has ended.
 //!
-//! An ordinary user's node can reach only what is open, or is a caller's working directory. Any other inode is given a
-//! reply that it may store, and then a *lull*, in which writes and ACLs wait too. That first reply may have been crossed
-//! already. But a call by path asks again before it checks, and that request begins and ends in the lull.
-//! An ACL that is read while such an inode has an old mode begins a lull too, so that it crosses not even the first request.
+//! A check fails if the node cannot reach its inode.
 
-use std::cell::{Cell, RefCell, RefMut};
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, failpoint, now, pause_for, reached, sleep, spawn, timeout};
-use allmend_fs::{Attr, Permissions};
+use allmend_env::{Instant, failpoint, now, reached, sleep, spawn, timeout};
+use allmend_fs::Attr;
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use rustix::io::Errno;
@@ -46,14 +45,11 @@ const THREADS_MAX: usize = 1024;
 /// So many of the inodes of a file that is not open are given its new owner. Each takes a thread.
 const ALIASES_MAX: usize = 16;
 
-/// What `stat` shows for an id that the node's user namespace does not have.
-const OVERFLOW_ID: u32 = 65534;
-
 /// How a try to store a mode and an owner has ended.
 #[derive(PartialEq, Eq)]
 enum Storing {
     Done,
-    /// The node cannot open the inode, or cannot see its owner. Another try would do no better.
+    /// The node cannot open the inode. Another try would do no better.
     OutOfReach,
     OutOfTime,
 }
@@ -63,20 +59,21 @@ enum Storing {
 pub struct StoredRights {
     /// Whether they may be others than were last told.
     pub(super) are_behind: Cell<bool>,
+    /// Whether the kernel may have discarded the first that it was told (`gates`).
+    pub(super) may_be_blank: Cell<bool>,
     /// The last reply with new ones that the kernel is sure to store.
     pub(super) on_their_way: RefCell<Option<Rc<Receipt>>>,
-    /// The threads that have ended a check since the mode last changed. `None` if it never has.
+    /// The mode that was last told, unless it is known to have stood without an ACL since.
+    mode_with_acl: Cell<Option<u32>>,
+    /// The threads that have ended a check since such a mode last gave way to another. `None` if none ever has.
     checked_since_change: RefCell<Option<FxHashSet<u32>>>,
-    changed_at: Cell<Option<Instant>>,
+    pub(super) changed_at: Cell<Option<Instant>>,
     /// The access ACL that it was last told.
     pub acl: RefCell<Option<Bytes>>,
-    /// Whether the file's capabilities have been removed since the last `SETATTR`.
-    pub has_lost_capabilities: Cell<bool>,
     /// Held while the node stores them.
     storing: Mutex<()>,
     /// Held while its `stat` waits for the file.
     own_stat: Mutex<()>,
-    lull: RefCell<Option<Box<Lull>>>,
     /// The thread whose ACL came with the inode's last notification, which so cannot have crossed its next request.
     pub crossed_for: Cell<Option<u32>>,
     /// Since when lookups have waited in vain for the file's.
@@ -85,40 +82,33 @@ pub struct StoredRights {
     pub hurry_until: Cell<Instant>,
 }
 
-#[derive(Default)]
-struct Lull {
-    end: Instant,
-    /// Those that have had a reply in it.
-    threads: FxHashSet<u32>,
-    /// The reply that nothing has crossed.
-    stored_by: Option<Rc<Receipt>>,
-}
-
-impl Lull {
-    fn has_passed(&self) -> bool {
-        self.end <= now() || self.stored_by.as_ref().is_some_and(|reply| reply.is_in())
-    }
-}
-
 impl StoredRights {
     pub fn may_differ(&self) -> bool {
         self.are_behind.get() || self.on_their_way.borrow().as_ref().is_some_and(|receipt| !receipt.is_in())
     }
 
-    /// Notes a new mode. Any thread may be in a check that has read the old one, however long ago.
+    /// Notes the `mode` in a reply, and whether the file `may_have_acl` with it.
+    pub fn note_mode(&self, mode: u32, may_have_acl: bool) {
+        // The kernel heeds no ACL while the group has no rights.
+        let with_acl = Some(mode).filter(|_| may_have_acl && mode & libc::S_IRWXG != 0);
+        if self.mode_with_acl.replace(with_acl).is_some_and(|old| old != mode) {
+            self.doubt_running_checks();
+        }
+    }
+
+    /// Any thread may be in a check that has read a mode which came with an ACL, however long ago.
     pub(super) fn doubt_running_checks(&self) {
         self.checked_since_change.replace(Some(FxHashSet::default()));
-        self.changed_at.set(Some(now()));
     }
 
-    /// Whether the inode has had them for so long that a check which has read older ones has ended.
+    /// Whether that has ever been so.
+    pub fn doubts_running_checks(&self) -> bool {
+        self.checked_since_change.borrow().is_some()
+    }
+
+    /// Whether they have not changed lately.
     pub fn have_stood(&self) -> bool {
         !self.may_differ() && self.changed_at.get().is_none_or(|at| at.elapsed() >= 5 * LATE_MAX)
-    }
-
-    /// When they last changed, if they ever have and [have stood](Self::have_stood) since.
-    pub fn standing_change(&self) -> Option<Instant> {
-        self.changed_at.get().filter(|_| self.have_stood())
     }
 
     /// Whether `thread`, which asks for the ACL, may be in such a check. Its later ones cannot be.
@@ -141,35 +131,10 @@ impl StoredRights {
         answer.await
     }
 
-    fn is_lull(&self) -> bool {
-        self.lull.borrow().as_ref().is_some_and(|lull| !lull.has_passed())
-    }
-
-    /// The lull that has yet to pass, or a new one.
-    fn present_lull(&self) -> RefMut<'_, Box<Lull>> {
-        RefMut::map(self.lull.borrow_mut(), |lull| {
-            lull.take_if(|lull| lull.has_passed());
-            lull.get_or_insert_with(|| Box::new(Lull { end: now() + WAIT_MAX, ..Lull::default() }))
-        })
-    }
-
-    /// Notes a reply with them, where the node cannot store them itself. Whether nothing can cross it.
-    pub(super) fn is_in_lull(&self, reply: Rc<Receipt>) -> bool {
-        let mut lull = self.present_lull();
-        let is_safe = !lull.threads.insert(reply.thread()) || self.crossed_for.get() == Some(reply.thread());
-        if is_safe {
-            (lull.end, lull.stored_by) = (now() + WAIT_MAX, Some(reply));
-        }
-        is_safe
-    }
-
-    /// Lets the node finish storing them, if it is doing so, or a lull pass.
+    /// Lets the node finish storing them, if it is doing so.
     pub async fn outlast_storing(&self) {
         if self.are_being_stored() {
             drop(Box::pin(self.storing.lock()).await);
-        }
-        while self.is_lull() {
-            Box::pin(sleep(LOOK_AFTER)).await;
         }
     }
 }
@@ -214,17 +179,14 @@ impl Cache {
             }
             // The kernel stores some replies however late they are.
             inode.file.receipts.wait(&*self.kernel).await;
-            let look = self.kernel.rights_of(inode.id, is_open());
+            let look = self.kernel.rights_of(inode.id);
             let seen = match timeout(time_left().max(WAIT_MAX), look).await {
                 Ok(Some(seen)) => seen,
-                // The way by name leads through the root, which the caller itself may have locked.
-                Err(_) if !self.needs_name(inode).await => return Storing::OutOfTime,
-                Ok(None) | Err(_) => return Storing::OutOfReach,
+                Ok(None) => return Storing::OutOfReach,
+                Err(_) => return Storing::OutOfTime,
             };
             if seen == rights_in(&inode.attributes.told()) {
                 state.are_behind.set(false);
-            } else if [seen.uid, seen.gid].contains(&OVERFLOW_ID) && began.elapsed() >= WAIT_MAX {
-                return Storing::OutOfReach;
             } else {
                 reached("the node gave the kernel a new mode or owner");
                 let next = now() + RETRY;
@@ -235,20 +197,19 @@ impl Cache {
         Storing::Done
     }
 
-    /// Whether the node is seen to have no way to `inode` but a lookup.
-    async fn needs_name(&self, inode: &Inode) -> bool {
-        matches!(timeout(WAIT_MAX, self.kernel.rights_of(inode.id, false)).await, Ok(None))
-    }
-
     /// The same for a reply by which the kernel may check a caller. If the size is wrong too, the node's `stat` needs the
     /// file's lock, which a stalled disk or a silent node can withhold. That is waited out, and no write is held back meanwhile.
     ///
-    /// False if the inode is out of reach, and so needs a lull.
+    /// False if the inode is out of reach, on a mount that an earlier release has made without file handles.
     pub(super) async fn insist_on_rights(&self, inode: &Inode) -> Result<bool, Errno> {
         for _ in 0..STORE_TRIES {
             match self.try_to_store_rights(inode).await {
                 Storing::OutOfTime => reached("a new mode or owner waited for its file's lock"),
-                ended => return Ok(ended == Storing::Done),
+                Storing::Done => return Ok(true),
+                Storing::OutOfReach if self.predates_refusals.get() && !self.kernel.can_expire_names() => {
+                    return Ok(false);
+                }
+                Storing::OutOfReach => break,
             }
             drop(inode.attributes.rights.own_stat.lock().await);
         }
@@ -256,13 +217,22 @@ impl Cache {
         Err(Errno::IO)
     }
 
+    /// Counts the mode and the owner of an inode that may be blank as behind, unless it is seen to have them or is out of reach.
+    pub(super) async fn look_for_blank(&self, inode: &Inode) {
+        reached("the node looked whether an inode had taken its first mode");
+        let (state, look) = (&inode.attributes.rights, timeout(WAIT_MAX, self.kernel.rights_of(inode.id)));
+        if !look.await.is_ok_and(|seen| seen.is_none_or(|it| it == rights_in(&inode.attributes.told()))) {
+            state.are_behind.set(true);
+        }
+        state.may_be_blank.set(false);
+    }
+
     /// Waits until the reply that is on its way has been stored. A thread that can give no sign of that need not.
     async fn await_rights(&self, inode: &Inode) {
         let on_their_way = &inode.attributes.rights.on_their_way;
         let Some(receipt) = on_their_way.borrow().clone() else { return };
-        let is_stored = async || {
-            self.kernel.rights_of(inode.id, false).await == Some(rights_in(&inode.attributes.told()))
-        };
+        let is_stored =
+            async || self.kernel.rights_of(inode.id).await == Some(rights_in(&inode.attributes.told()));
         tokio::select! {
             biased;
             () = receipt.wait(&*self.kernel) => {}
@@ -273,7 +243,7 @@ impl Cache {
 
     /// Gives the mode in `attr` to `inode`.
     pub async fn bring_mode(&self, inode: &Inode, attr: &Attr) {
-        inode.attributes.replace(to_wire(attr));
+        inode.attributes.replace(to_wire(attr), attr.may_have_acl);
         inode.attributes.unsettle();
         self.store_rights(inode).await;
     }
@@ -295,7 +265,7 @@ impl Cache {
         let behind = Vec::from_iter(file.inodes().into_iter().filter(|inode| is_behind(inode)));
         // All at once, since after a wait `attr` may be older than what an inode has been told.
         for inode in &behind {
-            inode.attributes.replace(to_wire(attr));
+            inode.attributes.replace(to_wire(attr), attr.may_have_acl);
             inode.attributes.unsettle();
         }
         for inode in &behind {
@@ -317,36 +287,11 @@ impl Cache {
         let Some(this) = self.this.upgrade().filter(|_| !file.id.is_directory()) else { return };
         let is_behind = |inode: &Rc<Inode>| inode.opens.get() == 0 && inode.attributes.told().uid != attr.uid;
         for inode in file.inodes().into_iter().filter(is_behind).take(ALIASES_MAX) {
-            inode.attributes.replace(to_wire(attr));
+            inode.attributes.replace(to_wire(attr), attr.may_have_acl);
             inode.attributes.unsettle();
             let this = this.clone();
             spawn(async move { this.store_rights(&inode).await });
         }
-    }
-
-    /// Holds back an ACL of a file that has these `present` permissions, if its inode has others and the node cannot store
-    /// them. Its notification could cross a request that has yet to be read. True if they have been stored meanwhile.
-    pub async fn make_way_for_rights(&self, inode: &Inode, present: &Permissions) -> bool {
-        let (state, &Permissions { mode, uid, gid, .. }) = (&inode.attributes, present);
-        let is_behind = || {
-            rights_in(&state.told()) != Rights { mode, uid, gid }
-                || state.rights.are_behind.get() && !state.is_stored()
-        };
-        let is_open = self.is_in_use(inode) && !inode.file.id.is_directory();
-        if !is_behind() || is_open || !self.needs_name(inode).await || !is_behind() {
-            return false;
-        }
-        let stored = || state.is_stored().then(|| rights_in(&state.told()));
-        let stored_before = stored();
-        state.rights.present_lull();
-        while state.rights.is_lull() {
-            // The lull passes with a receipt, which comes in late unless it is asked for.
-            pause_for(LOOK_AFTER, inode.file.receipts.wait(&*self.kernel)).await;
-            sleep(LOOK_AFTER).await;
-        }
-        self.hear_backlog().await;
-        // The old ones stay stored for as long as nobody asks for the new.
-        stored().is_some() && stored() != stored_before
     }
 
     /// Must come just before a reply with an ACL, or with the word that there is none. The caller still gets it.

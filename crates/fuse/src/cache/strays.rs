@@ -13,8 +13,7 @@ use super::receipts::WAIT_MAX;
 impl Cache {
     /// Must come before a call of `thread` makes a mapped `file` at least `size` bytes long.
     pub async fn clear_strays(&self, file: &File, size: u64, thread: u32) {
-        // Kernels that write back copies clear nothing.
-        for inode in file.inodes().iter().filter(|_| self.features.drops_after_write_back) {
+        for inode in file.inodes() {
             // A page that is not full is filled only once the kernel has the exact size.
             let end = inode.size.at_least();
             let tail = end..end.next_multiple_of(self.kernel.page_bytes());

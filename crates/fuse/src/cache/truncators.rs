@@ -22,7 +22,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, now, reached, sleep, spawn, timeout};
+use allmend_env::{now, reached, sleep, spawn, timeout};
 use tokio::sync::{MutexGuard, Notify};
 
 use super::Cache;
@@ -32,12 +32,13 @@ use super::pages::PATIENCE;
 use super::receipts::{Receipt, WAIT_MAX};
 use crate::kernel::Sight;
 use crate::protocol::notification::Notification;
+use crate::tables::inodes::InodeRecord;
 
 /// No truncator is waited for longer than this, which is what a recovery may take.
 const OUTLAST_MAX: Duration = Duration::from_secs(30);
 
 /// How long one is waited for while it may be behind the call that waits for it, as when a truncate holds up write-backs.
-const HELD_UP_MAX: Duration = Duration::from_millis(250);
+pub const HELD_UP_MAX: Duration = Duration::from_millis(250);
 
 /// How long one is waited for that sleeps on a page of which no request has told. Whoever has locked that page is waiting
 /// for a processor, unless it is another file's.
@@ -53,6 +54,7 @@ pub enum Clears {
     Hole(Range<u64>),
     /// It drops the pages that it has written, and only then raises the size to their end, where the file may no longer
     /// reach. A page that is filled meanwhile would show zeros up to there. Nothing but such a fill waits for a writer.
+    /// It comes to that only if a cut has gone ahead of the writer. See `cuts`.
     Written(Range<u64>),
 }
 
@@ -69,12 +71,10 @@ pub struct Truncator {
     /// Whether the node has failed to reach the inode, and so cannot wait for its lock.
     is_out_of_reach: Cell<bool>,
     is_overtaken: Cell<bool>,
-    /// Whether it is a writer that has slept for long. Fills stop waiting for it if the node cannot reach the inode.
-    is_passed: Cell<bool>,
     /// The least size to which the kernel has been told to cut the file since.
     cut_to: Cell<u64>,
-    /// When the last look began that found it asleep.
-    seen_asleep: Cell<Option<Instant>>,
+    /// Whether the last look found it asleep.
+    seen_asleep: Cell<bool>,
     change: Notify,
 }
 
@@ -100,14 +100,7 @@ impl Truncator {
         }
     }
 
-    /// `locked_since` is for a single page.
-    fn would_spoil(
-        &self,
-        file: &File,
-        pages: &Range<u64>,
-        data: &[u8],
-        locked_since: Option<Instant>,
-    ) -> bool {
+    fn would_spoil(&self, file: &File, pages: &Range<u64>, data: &[u8]) -> bool {
         match &self.clears {
             // Even zeros could get a store first.
             Clears::From(size) if file.is_mapped() => {
@@ -117,14 +110,7 @@ impl Truncator {
             // Only a store that has raced the punch can be there. See [`Cache::drop_after_punches`].
             Clears::Hole(_) if !self.is_overtaken.get() => false,
             Clears::Hole(hole) => has_bytes_in(hole, pages, data),
-            // One that cannot be followed may have left its call unseen, and be waiting for this very fill.
-            Clears::Written(_) if self.is_passed.get() && !self.is_sure_to_tell() => false,
-            Clears::Written(written) => {
-                // If it waits for this very page, it drops that before it raises the size.
-                let is_dropped = locked_since.is_some_and(|since| self.seen_asleep.get() > Some(since))
-                    && (written.start < pages.end && pages.start < written.end);
-                pages.start + (data.len() as u64) < pages.end.min(written.end) && !is_dropped
-            }
+            Clears::Written(written) => pages.start + (data.len() as u64) < pages.end.min(written.end),
         }
     }
 }
@@ -157,14 +143,17 @@ impl Inode {
         let mut all = self.size.truncators.borrow_mut();
         let any_cuts = |all: &[Rc<Truncator>]| all.iter().any(|it| matches!(it.clears, Clears::From(_)));
         let was_on_record = any_cuts(&all);
+        let record = self.record.filter(|_| !self.is_forgotten());
         for gone in all.extract_if(.., |it| has_gone(it)) {
             if let Clears::Written(written) = &gone.clears {
+                let is_last = |it: &InodeRecord| it.writer() == Some((gone.receipt.thread(), written.end));
+                record.filter(is_last).inspect(|record| record.clear_writer());
                 // The size may have been looked at while it slept.
                 self.size.may_rise_to(written.end);
             }
         }
-        if was_on_record && !any_cuts(&all) && !self.is_forgotten() {
-            self.record.inspect(|record| record.clear_truncator());
+        if was_on_record && !any_cuts(&all) {
+            record.inspect(|record| record.clear_truncator());
         }
     }
 
@@ -174,6 +163,15 @@ impl Inode {
             truncator.receipt.leave();
         }
         self.sift_truncators();
+    }
+
+    /// A request has come that may hold it, or not. If it does, the writers have raised the size, whenever that was last looked at.
+    pub fn may_be_locked_anew(&self) {
+        for truncator in self.truncators() {
+            if let Clears::Written(written) = &truncator.clears {
+                self.size.may_rise_to(written.end);
+            }
+        }
     }
 
     /// How far from their start these `bytes` are safe from every truncator.
@@ -186,9 +184,15 @@ impl Inode {
         self.truncators().iter().filter_map(cleared_from).fold(bytes.end, u64::min).max(bytes.start)
     }
 
+    /// Whether a writer that was asleep at the last look has written to these `pages`, and so may be waiting for one.
+    pub fn may_keep_writer_from(&self, pages: &Range<u64>) -> bool {
+        let touches = |it: &Range<u64>| it.start < pages.end && pages.start < it.end;
+        self.sleepers().iter().any(|it| matches!(&it.clears, Clears::Written(written) if touches(written)))
+    }
+
     /// The truncators that were asleep at the last look, perhaps on the page of a fill.
     pub(super) fn sleepers(&self) -> Vec<Rc<Truncator>> {
-        self.truncators().into_iter().filter(|it| it.seen_asleep.get().is_some()).collect()
+        self.truncators().into_iter().filter(|it| it.seen_asleep.get()).collect()
     }
 
     fn truncators(&self) -> Vec<Rc<Truncator>> {
@@ -217,16 +221,15 @@ impl Cache {
     /// Notes that `thread` is being sent a reply after which it may clear pages.
     pub(super) fn add_truncator(&self, inode: &Inode, thread: u32, clears: Clears, holds_lock: bool) {
         inode.sift_truncators();
-        if let Clears::From(size) = clears {
-            inode
-                .record
-                .filter(|_| !inode.is_forgotten())
-                .inspect(|record| record.add_truncator(thread, size));
+        let record = inode.record.filter(|_| !inode.is_forgotten());
+        if let Clears::Written(written) = &clears {
+            record.inspect(|record| record.set_writer(thread, written.end));
+        } else if let Clears::From(size) = clears {
+            record.inspect(|record| record.add_truncator(thread, size));
             inode.file.pages.get().inspect(|pages| pages.witnesses.cut(inode.id, size));
             inode.size.truncators.borrow().iter().for_each(|it| it.cut_to.update(|least| least.min(size)));
         }
-        let (receipt, (is_watched, is_passed, seen_asleep, change)) =
-            (self.receipts.expect(thread), Default::default());
+        let (receipt, (is_watched, seen_asleep, change)) = (self.receipts.expect(thread), Default::default());
         let is_overtaken = matches!(clears, Clears::Written(_)).into();
         let is_own = self.kernel.is_own_stat(thread);
         let truncator = Truncator {
@@ -238,7 +241,6 @@ impl Cache {
             is_watched,
             is_out_of_reach: Cell::new(false),
             is_overtaken,
-            is_passed,
             cut_to: Cell::new(u64::MAX),
             seen_asleep,
             change,
@@ -247,7 +249,11 @@ impl Cache {
     }
 
     /// A thread that an earlier node has sent a size may be asleep on the page of a fill which this one has to answer.
+    /// So may its last writer.
     pub fn inherit_truncator(&self, inode: &Rc<Inode>) {
+        if let Some((thread, end)) = inode.record.and_then(|record| record.writer()) {
+            self.add_truncator(inode, thread, Clears::Written(0..end), true);
+        }
         if let Some((thread, size)) = inode.record.and_then(|record| record.truncator()) {
             self.add_truncator(inode, thread, Clears::From(size), false);
             let added = inode.size.truncators.borrow().last().cloned().expect("it was added");
@@ -263,19 +269,9 @@ impl Cache {
         self.add_truncator(inode, thread, Clears::Hole(hole), true);
     }
 
-    /// Whether a truncator would make these `pages` wrong, if they got `data` from a `READ` that `arrived` then.
-    pub fn would_be_spoilt(
-        &self,
-        inode: &Rc<Inode>,
-        pages: &Range<u64>,
-        data: &[u8],
-        arrived: Instant,
-    ) -> bool {
-        let locked_since = (pages.end - pages.start <= self.kernel.page_bytes()).then_some(arrived);
-        let truncators = inode
-            .truncators()
-            .into_iter()
-            .filter(|it| it.would_spoil(&inode.file, pages, data, locked_since));
+    /// Whether a truncator would make these `pages` wrong, if they got `data`.
+    pub fn would_be_spoilt(&self, inode: &Rc<Inode>, pages: &Range<u64>, data: &[u8]) -> bool {
+        let truncators = inode.truncators().into_iter().filter(|it| it.would_spoil(&inode.file, pages, data));
         truncators.map(|truncator| self.watch(inode, &truncator)).count() > 0
     }
 
@@ -387,7 +383,7 @@ impl Cache {
     async fn find_asleep_elsewhere(&self, truncator: &Truncator) {
         loop {
             sleep(PATIENCE).await;
-            let is_in_doubt = !truncator.is_sure_to_tell() && truncator.seen_asleep.get().is_some();
+            let is_in_doubt = !truncator.is_sure_to_tell() && truncator.seen_asleep.get();
             if is_in_doubt && self.kernel.has_gone_on(truncator.receipt.thread()).await {
                 return;
             }
@@ -406,7 +402,7 @@ impl Cache {
         };
         loop {
             sleep(PATIENCE).await;
-            if truncator.seen_asleep.get().is_some() && is_cut_off().await {
+            if truncator.seen_asleep.get() && is_cut_off().await {
                 self.kernel.notify(Notification::DropPages(inode.id, first_page..written.end)).await;
                 let sight = self.kernel.look_at(truncator.receipt.thread()).await;
                 if matches!(sight, Sight::Blocked) && is_cut_off().await {
@@ -448,7 +444,7 @@ impl Cache {
                 sight => sight,
             };
             self.notice_late_raise(inode, truncator).await;
-            truncator.seen_asleep.set(matches!(sight, Sight::Blocked).then_some(looked));
+            truncator.seen_asleep.set(matches!(sight, Sight::Blocked));
             match sight {
                 Sight::Elsewhere => return,
                 Sight::Hidden if receipt.is_in() => return,
@@ -477,10 +473,6 @@ impl Cache {
                     return;
                 }
                 truncator.overtake("no page is known on which it could sleep");
-            }
-            if truncator.is_writer() && began.elapsed() >= WAIT_MAX && !matches!(sight, Sight::Running { .. })
-            {
-                truncator.is_passed.set(true);
             }
             let is_behind_a_call = async || {
                 let may_wait_for_page = timeout(WAIT_MAX, self.kernel.may_wait_for_page(receipt.thread()));

@@ -32,8 +32,7 @@ use crate::protocol::abi::NodeId;
 /// A shelf takes two descriptors, and so counts for at least this many pages.
 const SHELF_PAGES_MIN: usize = 8;
 
-/// How long the node tries to get at some pages. An ordinary user's way to them leads through the lock of the root
-/// directory, which a call may hold that waits for their write-back.
+/// How long the node tries to get at some pages.
 const REACH_MAX: Duration = Duration::from_secs(3);
 
 /// How many calls take pages at a time. Each has two threads.
@@ -312,8 +311,7 @@ impl Cache {
         let inode = witnesses[0].inode;
         let only_user = file
             .pages()
-            .readers
-            .last
+            .last_reader
             .get()
             .filter(|_| file.any_inode(|it| it.id == inode && it.opens.get() == 1));
         let hold = async {

@@ -39,6 +39,10 @@ pub struct LockWaits {
 }
 
 impl LockWaits {
+    pub fn count(&self) -> usize {
+        self.ends.borrow().len()
+    }
+
     pub fn note_close(&self, handle: u64, owner: u64) {
         self.closes.borrow().get(&(handle, owner)).inspect(|closes| count(closes));
     }
@@ -120,6 +124,7 @@ impl Adapter {
             let held = self.fs.test_lock(&open.handle, &claim).await.map_err(errno)?;
             return Ok(Reply::small(held.map_or(FileLock { kind: libc::F_UNLCK, ..lock }, describe)));
         }
+        self.fs.number_handle(&open.handle, handle);
         // An `flock` is given up even for an upgrade.
         let may_weaken = is_held && (mode == Mode::Shared || matches!(locker, Locker::Flock(_)));
         let save = async { if may_weaken { self.save_before_unlock(&open, thread).await } else { Ok(()) } };

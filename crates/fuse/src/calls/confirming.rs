@@ -1,7 +1,10 @@
 //! What must be durable, or still true, before a call succeeds.
 //!
-//! **On a mount that outlives its node, every change is durable when it returns.** If `confirm_within` is not zero, it
-//! makes exceptions of those that a close is sure to follow: a write, a copy, and the making of a file that is opened for writing. So a program that has
+//! **Every change is durable when it returns.** An `fsync` on any node covers it, and nothing could tell that one of a change
+//! which has died with its node. Only [`Adapter::buffer_changes`] gives that up.
+//!
+//! If `confirm_within` is not zero, a mount that outlives its node makes exceptions of those that a close is sure to follow:
+//! a write, a copy, and the making of a file that is opened for writing. So a program that has
 //! exited has lost nothing, and it does not matter whose job it was a step of. Nobody looks at the close of a shell's
 //! redirection, so a write to standard output or error is no exception.
 //!
@@ -13,20 +16,47 @@
 
 use allmend_env::{failpoint, now};
 use allmend_fs::{FileId, Unconfirmed, WRITE};
+use rustix::io::Errno;
 
 use super::handles::{OpenFile, rights_for};
 use super::{Adapter, Answer, errno};
+use crate::cache::inodes::Inode;
 use crate::protocol::abi::{NodeId, Opcode};
 
 impl Adapter {
+    /// Lets changes return before they are durable, unless the mount outlives its node or is not told of `sync`.
+    pub fn buffer_changes(&self) {
+        self.buffers_changes.set(true);
+    }
+
     pub(super) fn confirms_everything(&self) -> bool {
-        !self.cache.features.tells_of_syncs || self.confirms_at_once()
+        !(self.cache.features.tells_of_syncs || self.has_heard_a_sync()) || self.confirms_at_once()
+    }
+
+    fn has_heard_a_sync(&self) -> bool {
+        self.counts[Opcode::Syncfs as usize].get() > 0
+    }
+
+    /// Makes a `syncfs` of the node's own, if to hear of it would let changes wait for a later one.
+    pub async fn try_sync(&self) {
+        if !self.confirms_at_once() {
+            self.cache.kernel.send_dirty_pages().await;
+        }
     }
 
     /// Whether such a change can succeed before it is durable.
     pub(super) fn may_leave_to_close(&self, opcode: Opcode) -> bool {
         use Opcode::*;
-        opcode == Tmpfile || matches!(opcode, Write | Copy | Create) && !self.confirms_everything()
+        matches!(opcode, Write | Copy | Create | Tmpfile) && !self.confirms_everything()
+    }
+
+    /// Whether a write to `inode` is to keep its file locked until it is durable. A job that saw it sooner would be killed with the
+    /// node. It would wait for that commit anyway, but writes that may come several at a time must share theirs.
+    pub(super) fn should_withhold(&self, inode: &Inode, is_direct: bool) -> bool {
+        self.succession.get().is_some()
+            && self.confirms_everything()
+            && !is_direct
+            && inode.size.lowering.has_one_write()
     }
 
     /// Must follow every change that no close will confirm.
@@ -73,13 +103,21 @@ impl Adapter {
 
     /// Lets a success out only under the lease, so that a node which wakes fenced confirms nothing.
     pub(super) async fn under_lease(&self, opcode: Opcode, answer: Answer) -> Answer {
-        if answer.is_ok() && !is_exempt(opcode) && now() >= self.fs.cluster().lease_end() {
-            Box::pin(self.fs.cluster().lease()).await.map_err(|stopped| errno(stopped.into()))?;
+        // Not every close needs it, so `Adapter::flush` decides.
+        if answer.is_ok() && !is_exempt(opcode) && opcode != Opcode::Flush {
+            self.wait_for_lease().await?;
         }
         if answer.is_ok() && self.confirms_everything() && is_change(opcode) {
             self.fs.expect_not_stopped().map_err(errno)?;
         }
         answer
+    }
+
+    pub(super) async fn wait_for_lease(&self) -> Result<(), Errno> {
+        if now() >= self.fs.cluster().lease_end() {
+            Box::pin(self.fs.cluster().lease()).await.map_err(|stopped| errno(stopped.into()))?;
+        }
+        Ok(())
     }
 }
 

@@ -6,6 +6,7 @@
 //! node declines a copy into a file that could have dirty pages, and keeps it from getting any until the caller has left.
 //! The kernel then does the work itself, by `splice`.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use allmend_env::{failpoint, now};
@@ -14,7 +15,7 @@ use rustix::io::Errno;
 
 use super::handles::OpenFile;
 use super::{Adapter, Answer, errno};
-use crate::cache::inodes::{Inode, OverlaysCopy};
+use crate::cache::inodes::Inode;
 use crate::kernel::Write;
 use crate::protocol::abi::{CopyIn, SizeOut, TRANSFER_BYTES_MAX};
 use crate::protocol::reply::Reply;
@@ -35,10 +36,6 @@ impl Adapter {
         let copy: CopyIn = request.take()?;
         let (source, target) = (self.handle(copy.from_handle)?, self.handle(copy.to_handle)?);
         let (file, thread) = (&inode.file, request.header.thread);
-        let end = copy.from_offset.saturating_add(copy.length);
-        if source.inode().overlays_copy.get() <= OverlaysCopy::Old(end) {
-            Box::pin(self.guard_overlays_copying(source.file(), end, thread)).await?;
-        }
         let may_have_stores = source.file().is_mapped() && source.file().has_pages();
         let is_synchronous =
             target.flags as libc::c_int & libc::O_DSYNC != 0 || self.is_redirected(&target, thread);
@@ -47,6 +44,8 @@ impl Adapter {
             || may_have_stores
             || source.file().id == file.id
             || is_synchronous
+            || source.ring.is_position_in_doubt()
+            || target.ring.is_position_in_doubt()
             || self.has_barred_jobs()
         {
             return Err(DECLINED);
@@ -65,9 +64,22 @@ impl Adapter {
             // A kernel that is told of no bytes at offset zero discards every page. It can find the end for itself.
             return outcome.and(Err(DECLINED));
         }
-        let bytes = copy.to_offset..copy.to_offset + copied;
+        self.answer_copy(inode, copy.to_offset..copy.to_offset + copied, thread).await
+    }
+
+    /// For a copy that an earlier node has made, as far as `end`.
+    pub(super) async fn answer_copy_again(&self, request: &mut Request, end: u64) -> Answer {
+        let (inode, copy): (_, CopyIn) = (self.inode(request.inode())?, request.take()?);
+        let _unstable = inode.size.allocating();
+        inode.attributes.rights.outlast_storing().await;
+        self.cache.expire_attributes(&inode.file).await;
+        self.answer_copy(&inode, copy.to_offset..end, request.header.thread).await
+    }
+
+    async fn answer_copy(&self, inode: &Inode, bytes: Range<u64>, thread: u32) -> Answer {
+        let (file, copied) = (&inode.file, bytes.end - bytes.start);
         // A notification takes longer than all the rest of a small copy.
-        let needs_telling = |it: &Inode| it.id != inode.id || !self.cache.features.copies_raise_size;
+        let needs_telling = |it: &Inode| it.id != inode.id || !self.cache.features.habits.copies_raise_size;
         self.cache.raise_sizes(file, bytes.end, needs_telling).await;
         failpoint("fuse.copy.before_reply").await;
         self.cache.make_way_for_size(inode, bytes.end).await;

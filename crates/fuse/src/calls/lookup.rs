@@ -13,10 +13,9 @@ use std::time::Duration;
 use allmend_env::{Instant, failpoint, now, reached, timeout};
 use allmend_format::FileId;
 use allmend_format::inode::FileKind;
-use allmend_fs::{Attr, Error, Handle, Place};
+use allmend_fs::{Attr, Error, Handle, Lookup};
 use rustix::io::Errno;
 
-use super::compat::overlayfs::overlays::InHand;
 use super::dentries::sightings::Sighting;
 use super::dentries::vacancies::Outcome;
 use super::dispatch::caller::Sender;
@@ -31,8 +30,8 @@ use crate::protocol::request::Request;
 /// How long the owner of a file that the kernel knows is waited for, by all lookups together. Most of these hold no lock.
 const OWNER_PATIENCE: Duration = Duration::from_secs(1);
 
-/// How often a name is looked up while its directories keep moving. The last one is followed instead.
-const FINDS_MAX: usize = 3;
+/// How many of the files that take turns at a rename's target are compared with its source.
+const COMPARISONS_MAX: usize = 3;
 
 /// What a lookup waits for, however long that takes.
 #[derive(Clone, Copy, PartialEq)]
@@ -58,18 +57,10 @@ struct Choice {
     is_private: bool,
     /// Whether a directory that the kernel has elsewhere may be brought here, once that has been asked.
     may_fetch: Option<bool>,
-    /// The directory's moves meanwhile, which have found no inode to put right.
-    missed: Vec<Place>,
+    /// The directories of whose moves the node has made sure to hear. That lasts for as long as each one's pin.
+    listening: Vec<(FileId, Option<allmend_fs::Pin>)>,
     /// Whether it has left this name already, for a place that is not known.
     has_left: bool,
-}
-
-/// What a lookup is to answer with.
-#[allow(clippy::large_enum_variant, reason = "nearly all are large, and none is stored")]
-enum Finding {
-    Present(Found, Choice),
-    /// See [`super::compat::overlayfs::overlays`].
-    Former(Rc<Inode>),
 }
 
 /// Where the inode in a reply comes from.
@@ -142,19 +133,7 @@ impl Adapter {
         request: &Request,
     ) -> Result<(Entry, Sighting, FileKind), Errno> {
         let thread = request.header.thread;
-        let (Found { mut entry, handle, doubts }, choice) =
-            match self.find_for_good(parent, name, request).await? {
-                Finding::Present(found, choice) => (found, choice),
-                Finding::Former(inode) => {
-                    let kind = FileKind::from_mode(inode.attributes.told().mode).ok_or(Errno::IO)?;
-                    self.cache.inodes.borrow().repeat(&inode);
-                    return Ok((
-                        inode.entry(self.cache.tell_nothing(&inode, thread)),
-                        Sighting::Shared(inode.id),
-                        kind,
-                    ));
-                }
-            };
+        let (Found { mut entry, handle, doubts }, choice) = self.find_for_good(parent, name, request).await?;
         let (inode, origin) = self.choose_inode(name, &entry, choice, request);
         let has_moved = matches!(origin, Origin::Offered | Origin::Fetched);
         // While the kernel trusts a directory's attributes it walks `..` unasked.
@@ -162,6 +141,9 @@ impl Adapter {
             && (has_moved || attr.parent != parent.file.id)
         {
             attr.valid_until = Instant::ZERO;
+        }
+        if entry.kind == FileKind::Directory && !has_moved {
+            drop(self.keep_hidden(&inode, thread));
         }
         if let Some(handle) = handle {
             self.hold(request, inode.id, handle);
@@ -173,7 +155,6 @@ impl Adapter {
             None => self.cache.tell_nothing(&inode, thread),
             Some(attr) => self.cache.tell_found(&inode, attr, thread).await,
         };
-        self.cache.note_found(&inode, thread);
         self.served_listings.note_found(thread, (parent.file.id, &name.1), entry.file);
         if entry.kind == FileKind::Directory {
             self.note_directory(&inode, origin, (parent, name), thread);
@@ -185,13 +166,18 @@ impl Adapter {
         Ok((inode.entry(attributes).trusted_for(dentry.flatten()), sighting, entry.kind))
     }
 
-    /// Finds `name` again and again, until nothing that the answer needs has had to be waited for since.
-    async fn find_for_good(&self, parent: &Inode, name: &Name, request: &Request) -> Result<Finding, Errno> {
+    /// Finds `name` again and again, until nothing that the answer needs has had to be waited for since. No count limits
+    /// that: a directory that has moved meanwhile would keep its old path after its rename had returned.
+    async fn find_for_good(
+        &self,
+        parent: &Inode,
+        name: &Name,
+        request: &Request,
+    ) -> Result<(Found, Choice), Errno> {
         let (sender, obstacle) = (self.sender(request), self.retries.obstacle(request, name));
         let mut need = if self.retries.is_retrying(request) { Need::Handle } else { Need::Name };
         let (mut sources, mut compared) = (self.sources_before(name, request), Vec::new());
-        let (mut choice, mut finds, mut has_met_guess) = (Choice::default(), 0, false);
-        let (mut is_overlays, mut outwaited) = (None, None);
+        let (mut choice, mut has_met_guess) = (Choice::default(), false);
         loop {
             let heard = self.moves.heard();
             let mut found = self.find(parent, name, &sender, need, obstacle).await;
@@ -200,20 +186,6 @@ impl Adapter {
                 if let Some(entry) = Box::pin(self.link_in_hand(sender.thread(), name, present)).await {
                     found = Ok(Found { entry, handle: None, doubts: None });
                 }
-            }
-            match (self.in_overlays_hand(name), is_overlays) {
-                (None, _) | (_, Some(false)) => {}
-                (Some(_), None) => {
-                    is_overlays = Some(self.cache.kernel.is_revalidating_overlay(sender.thread()).await);
-                    continue;
-                }
-                (Some(InHand::Unknown(receipt)), _)
-                    if outwaited.as_ref().is_some_and(|it| Rc::ptr_eq(it, &receipt)) => {}
-                (Some(InHand::Unknown(receipt)), _) => {
-                    Box::pin(self.outwait_renamer(outwaited.insert(receipt))).await;
-                    continue;
-                }
-                (Some(InHand::Former(inode)), _) => return Ok(Finding::Former(inode)),
             }
             let found = match found {
                 Err(Errno::IO) => Box::pin(self.find_damaged(parent, name, &sender)).await?,
@@ -246,22 +218,28 @@ impl Adapter {
             if !doubtful.is_empty() {
                 compared.push(file);
                 let matters = Box::pin(self.expect_source(&doubtful, (name, file), request)).await?;
-                sources.take_if(|_| !matters || compared.len() == FINDS_MAX);
+                sources.take_if(|_| !matters || compared.len() == COMPARISONS_MAX);
                 continue;
             }
             if found.entry.kind != FileKind::Directory {
-                return Ok(Finding::Present(found, Choice::default()));
+                return Ok((found, Choice::default()));
+            }
+            // It may have moved already, and its mover not know of this node. So it is found again, once that is listed.
+            let is_listed = choice.listening.iter().any(|(dir, _)| *dir == file)
+                || self.cache.file(file).is_some_and(|it| it.presence.get().is_some());
+            if !is_listed && self.fs.may_miss_move(&found.entry) {
+                reached("a node was listed as present before it gave a directory");
+                choice.listening.push((file, self.fs.hear_of_moves(&found.entry).await));
+                failpoint("fuse.lookup.listed").await;
+                continue;
             }
             if Box::pin(self.choose_for_directory(&mut choice, (parent, name), file, request)).await {
                 continue;
             }
-            finds += 1;
-            match self.moves.since(heard, file) {
-                Some(missed) if missed.is_empty() || finds >= FINDS_MAX => {
-                    return Ok(Finding::Present(found, Choice { missed, ..choice }));
-                }
-                _ => reached("a directory was moved while it was being looked up"),
+            if !self.moves.may_have_moved(heard, file) {
+                return Ok((found, choice));
             }
+            reached("a directory was moved while it was being looked up");
         }
     }
 
@@ -275,6 +253,7 @@ impl Adapter {
     ) -> bool {
         failpoint("fuse.lookup.found").await;
         choice.is_private = self.retries.wants_private(request, name) && {
+            self.retries.note_found(request, name, dir);
             let refusal = self.expect_removable(request, parent.file.id, dir).await.err();
             // One that has been removed already does not stay.
             let refusal = refusal.filter(|error| !matches!(error, Error::Stale | Error::NotFound)).map(errno);
@@ -292,7 +271,7 @@ impl Adapter {
         &self,
         name: &Name,
         found: &allmend_fs::Entry,
-        Choice { is_private, may_fetch, missed, has_left }: Choice,
+        Choice { is_private, may_fetch, has_left, .. }: Choice,
         request: &Request,
     ) -> (Rc<Inode>, Origin) {
         let offered = self.following.offer(request.header.thread, name, found.file);
@@ -312,7 +291,6 @@ impl Adapter {
                 (self.inode_for(name, found, request, is_private), origin)
             }
         };
-        missed.into_iter().for_each(|place| self.check_place(place.dir, Some(place)));
         if has_left {
             self.check_place(found.file, None);
         }
@@ -357,7 +335,10 @@ impl Adapter {
     ) -> Result<Found, Errno> {
         let (holds, mut vanished) = (need == Need::Handle, None);
         loop {
-            let entry = self.fs.lookup_for(parent.file.id, &name.1, sender).await.map_err(in_directory)?;
+            let entry = match self.fs.lookup_for(parent.file.id, &name.1, sender).await {
+                Err(Error::Denied) => Some(Box::pin(self.confirm_known(parent, name)).await?),
+                found => found.map_err(in_directory)?,
+            };
             let doubts = entry.map(|_| self.cache.doubts.count.get());
             let entry = entry.or(if_absent.take()).ok_or(Errno::NOENT)?;
             let is_known = || self.cache.inodes.borrow().find(name, entry.file).is_some();
@@ -385,6 +366,27 @@ impl Adapter {
                 found => return found.map_err(in_directory),
             }
         }
+    }
+
+    /// For a caller that has lost the right to search `parent` since the kernel checked it. The kernel takes a refusal for
+    /// the end of the name, and detaches what is mounted there (`fuse_dentry_revalidate`). So a name that it has, and that is
+    /// still true, is confirmed. The caller would have passed it unasked if it had been trusted.
+    async fn confirm_known(&self, parent: &Inode, name: &Name) -> Result<allmend_fs::Entry, Errno> {
+        let known = self.known_as(name).ok_or(Errno::ACCESS)?.file.id;
+        match self.fs.lookup(parent.file.id, &name.1).await {
+            Ok(Lookup::Found(entry)) if entry.file == known => Ok(entry),
+            Err(error) if error.errno() == libc::EIO => Err(Errno::IO),
+            _ => Err(Errno::ACCESS),
+        }
+    }
+
+    /// What to say for a `lookup` that has failed with `error`, and so shows nothing of its name. After any error but `ENOMEM` and
+    /// `EINTR` the kernel would drop the dentry, with what is mounted there in any namespace (`fuse_dentry_revalidate`).
+    /// Programs would repeat the call for ever after `EINTR`.
+    pub(super) fn keeping_dentry(&self, lookup: &mut Request, error: Errno) -> Errno {
+        let has_dentry =
+            lookup.take_name().is_ok_and(|name| self.known_as(&(lookup.inode(), name)).is_some());
+        if has_dentry { Errno::NOMEM } else { error }
     }
 
     /// The attributes of `file`, if the kernel has another owner or group for it, and might refuse `sender` for that. It
@@ -441,9 +443,13 @@ impl Adapter {
     }
 
     /// The kernel removes only what it has looked up. So root is given an inode for a damaged file, with which every
-    /// other call fails. It is never a FIFO or a device, since the kernel would open those by itself.
+    /// other call fails. It is never a FIFO or a device, since the kernel would open those by itself. Anybody gets it
+    /// under a name that the kernel has, and so hears `EIO` from his next request.
     async fn find_damaged(&self, parent: &Inode, name: &Name, sender: &Sender<'_>) -> Result<Found, Errno> {
-        let found = self.fs.find_damaged(parent.file.id, &name.1, sender).await;
+        let found = match self.known_as(name) {
+            Some(_) => self.fs.damaged_under(parent.file.id, &name.1, sender).await,
+            None => self.fs.find_damaged(parent.file.id, &name.1, sender).await,
+        };
         let (file, kind) = found.ok().flatten().ok_or(Errno::IO)?;
         let kind = if kind == FileKind::Directory { kind } else { FileKind::Regular };
         let entry = allmend_fs::Entry { file, kind, attr: None, valid_until: Instant::ZERO };
@@ -495,11 +501,8 @@ impl Adapter {
             inodes.repeat(&inode);
             return inode;
         }
-        // If the name has had another inode, the kernel throws this reply away and asks again.
-        // And a file handle can reach an inode while the kernel is still making it.
-        let is_exposed = inodes.called(name).is_some() || self.cache.has_met_handles.get();
-        let new = if is_exposed { Attributes::new } else { Attributes::found };
-        let attributes = found.attr.map_or_else(|| placeholder(found, uid, gid), |attr| new(to_wire(&attr)));
+        let attributes =
+            found.attr.map_or_else(|| placeholder(found, uid, gid), |attr| Attributes::new(to_wire(&attr)));
         let inode = inodes.add(found.file, attributes);
         inode.is_private.set(is_private);
         if !is_private {

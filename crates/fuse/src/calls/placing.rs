@@ -14,7 +14,6 @@ use super::handles::OpenFile;
 use super::{Adapter, errno};
 use crate::cache::inodes::Inode;
 use crate::cache::pieces::{Append, Ended, PIECES_MAX};
-use crate::cache::size::Found;
 use crate::kernel::{Place, Write, WriteCall};
 use crate::protocol::abi::TRANSFER_BYTES_MAX;
 
@@ -43,15 +42,28 @@ impl OpenFile {
     }
 }
 
+/// The error for a `call` that could be torn. After a later piece `fuse_direct_io` returns the count so far in its place.
+fn refusal_of_scattered(open: &OpenFile, call: &WriteCall) -> Errno {
+    if call.whole.is_some() {
+        // Its next try is known to begin a call.
+        return Errno::INTR;
+    }
+    tracing::warn!(
+        "a write of many segments to inode {} fails, since it cannot be kept whole; join the segments, or raise fs.fuse.max_pages_limit",
+        open.handle.file()
+    );
+    Errno::INVAL
+}
+
 impl Adapter {
-    /// Puts a write in its place. Returns whether that may have been another than its offset. `found` compares the size
-    /// that its call has found with that offset.
+    /// Puts a write in its place. Returns whether that may have been another than its offset. It is no append if its call
+    /// `has_found_more` than that offset for a size.
     pub(super) async fn put(
         &self,
         inode: &Inode,
         open: &OpenFile,
         write: &Write,
-        found: Found,
+        has_found_more: bool,
         sender: &dyn Caller,
     ) -> Result<bool, Errno> {
         let (writing, kernel, offset) =
@@ -61,9 +73,15 @@ impl Adapter {
         {
             return Ok(true);
         }
+        if open.written_ahead.get().is_some()
+            && Box::pin(self.was_written_by_earlier_node(open, write)).await?
+        {
+            return Ok(true);
+        }
         // `RWF_APPEND` looks like a write at a size that the kernel has had, and `RWF_NOAPPEND` like an append elsewhere.
         let may_append = inode.size.may_have_been(offset);
-        let is_saving = open.rereads.written.is_saving(offset, may_append);
+        let has_missed_cut =
+            inode.size.lowering.has_passed_holder.get() && offset > 0 && !inode.size.may_be_above(offset - 1);
         let is_astray =
             write.is_appender && (inode.size.may_be_below(offset) || inode.size.may_be_above(offset));
         // Each page gives a request at least one byte.
@@ -71,26 +89,39 @@ impl Adapter {
             .cut_at_pages
             .is_some_and(|pages| (pages.into()..TRANSFER_BYTES_MAX).contains(&write.data.len()));
         let may_be_torn = may_be_cut && (write.is_appender || may_append && open.is_shared.get());
+        let look = async || {
+            let call = kernel.write_call(write.clone(), is_astray).await;
+            // The thread 0 gets here only on a mount that goes on with an alert.
+            if may_be_cut && call.place == Place::Unknown && write.thread != 0 {
+                self.expect_visible(write.thread, "a write that may be a piece of a longer one").await?;
+            }
+            Ok::<_, Errno>(call)
+        };
         let mut call = if is_astray || may_be_torn {
-            Some(kernel.write_call(write.clone(), is_astray).await)
+            Some(look().await?)
         } else if may_be_cut && kernel.may_be_a_piece(write) {
             // The look may wait for a `munmap` or an `execve` that waits for this request.
-            let look = timeout(PIECES_MAX, kernel.write_call(write.clone(), false));
-            Some(look.await.unwrap_or(WriteCall::at(Place::Unknown)))
+            Some(timeout(PIECES_MAX, look()).await.unwrap_or(Ok(WriteCall::at(Place::Unknown)))?)
         } else {
             None
         };
         // A later piece can look just like the first.
         let serial = call.as_ref().and_then(|it| it.serial);
         let is_first = !open.may_be_in_a_call.get() || open.is_new_call(serial);
+        if let Some(call) = call.as_ref().filter(|it| it.is_scattered && !(is_first && it.whole.is_some())) {
+            open.may_be_in_a_call.set(false);
+            return Err(refusal_of_scattered(open, call));
+        }
         open.may_be_in_a_call.set(may_be_cut && call.as_ref().is_some_and(|it| it.may_go_on));
         open.last_call.set(serial);
         let mut at = match () {
             () if planted(Bug::AppendAtOldEnd) => WriteAt::Offset(offset),
             // It may have `RWF_NOAPPEND`, which matters only if the end is elsewhere.
             () if write.is_appender
-                && call.is_none()
-                && (!open.is_shared.get() || kernel.may_be_a_piece(write)) =>
+                && match &call {
+                    Some(call) => call.place == Place::Unknown,
+                    None => !open.is_shared.get() || kernel.may_be_a_piece(write),
+                } =>
             {
                 WriteAt::EndAt(offset)
             }
@@ -101,6 +132,10 @@ impl Adapter {
             () => WriteAt::Offset(offset),
         };
         loop {
+            if at == WriteAt::End && has_missed_cut {
+                // The kernel would go back to the size from before a truncate that has returned.
+                return Err(Errno::INTR);
+            }
             let part = match &call {
                 Some(WriteCall { whole: Some(whole), .. }) if is_first => Part::Whole(whole),
                 Some(call) if write.is_appender || open.is_shared.get() => Part::First(call.bytes_to_come),
@@ -112,18 +147,14 @@ impl Adapter {
             if call.as_ref().is_none_or(|it| it.place == Place::Unknown) {
                 call = Some(kernel.write_call(write.clone(), true).await);
             }
-            at = match call.as_ref().map(|it| it.place) {
+            let place = call.as_ref().map(|it| it.place);
+            if place == Some(Place::Unknown) && (write.is_appender || !has_found_more) {
+                self.expect_visible(write.thread, "a write that another node's may have overtaken").await?;
+            }
+            at = match place {
                 Some(Place::Offset) => WriteAt::Offset(offset),
-                place if write.is_appender || place == Some(Place::End) => WriteAt::End,
-                Some(Place::Doubtful) if found != Found::More => {
-                    Box::pin(self.unless_overwriting(open, write)).await?
-                }
-                // Two jobs that save one file at once must both succeed.
-                Some(Place::Unknown)
-                    if found == Found::MayBeCurrent
-                        && !is_saving
-                        && self.cache.is_call_hidden(write.thread).await =>
-                {
+                _ if write.is_appender || place == Some(Place::End) => WriteAt::End,
+                Some(Place::Doubtful) if !has_found_more => {
                     Box::pin(self.unless_overwriting(open, write)).await?
                 }
                 _ => WriteAt::Offset(offset),
@@ -185,12 +216,16 @@ impl Adapter {
         if ended == Ended::Yes { Ok(false) } else { Err(Errno::IO) }
     }
 
-    /// Notes that all of a call has gone to `start`. A successor would write its other pieces again, so until those are
-    /// answered the job ends with this node.
+    /// Notes that all of a call has gone to `start`. If a successor cannot be told which requests are its other pieces, the
+    /// job ends with this node until those are answered.
     fn expect_pieces(&self, &Writing { inode, open, write, .. }: &Writing<'_>, start: u64, whole: &Bytes) {
         let (file, bytes_to_come) = (inode.file.clone(), (whole.len() - write.data.len()) as u64);
         let append = file.pages().pieces.begin(inode.id, write, start, bytes_to_come, Some(whole.clone()));
-        let (kernel, stake) = (self.cache.kernel.clone(), self.stake_job_of(write.thread));
+        let is_recorded = self.record_written_ahead(open, write.offset..write.offset + whole.len() as u64);
+        let (kernel, stake) = (
+            self.cache.kernel.clone(),
+            (!is_recorded).then(|| self.stake_job_of(write.thread, inode.id)).flatten(),
+        );
         open.may_be_in_a_call.set(false);
         spawn(async move {
             file.pages().pieces.follow(&append, &*kernel).await;
@@ -213,16 +248,20 @@ impl Adapter {
         if matches!(part, Part::First(1..)) {
             Box::pin(file.admit_pieces()).await;
         }
-        let changing = loop {
+        let (changing, outcome) = loop {
             let changing = self.changing(file, bytes.clone()).await?;
-            if matches!(part, Part::Later(_)) || !pieces.are_awaited() {
-                break changing;
+            if !matches!(part, Part::Later(_)) && pieces.are_awaited() {
+                drop(changing);
+                Box::pin(pieces.outlast(&*self.cache.kernel)).await;
+                continue;
             }
-            drop(changing);
-            Box::pin(pieces.outlast(&*self.cache.kernel)).await;
+            file.note_change();
+            match self.fs.write_for(&open.handle, at, data, sender).await {
+                Err(Error::SilentPages) => drop(changing),
+                outcome => break (changing, outcome),
+            }
+            self.fs.outlast_silent_pages(file.id).await.map_err(errno)?;
         };
-        file.note_change();
-        let outcome = self.fs.write_for(&open.handle, at, data, sender).await;
         if matches!(outcome, Err(Error::Displaced)) {
             open.is_shared.set(true);
             return Ok(false);

@@ -8,14 +8,14 @@ use allmend_env::{Bug, failpoint, now, planted, reached, sleep};
 use allmend_fs::{Allocate, Error, Seek, WriteAt, joined};
 use rustix::io::Errno;
 
-use super::compat::io_uring::positions::By;
+use super::compat::io_uring::Asked;
 use super::dispatch::leaving::Stage;
+use super::dispatch::meters::bytes_moved;
 use super::handles::OpenFile;
 use super::{Adapter, Answer, errno};
 use crate::cache::inodes::{File, Inode};
 use crate::cache::pages::PATIENCE;
 use crate::cache::size::Effort;
-use crate::cache::zeroing::Zeroing;
 use crate::kernel::Write;
 use crate::protocol::abi::{self, FallocateIn, LseekIn, SizeOut, TransferIn};
 use crate::protocol::reply::Reply;
@@ -26,20 +26,19 @@ const READ_AHEAD_EFFORT_MAX: Duration = Duration::from_millis(500);
 
 impl Adapter {
     pub(super) async fn read(&self, inode: &Rc<Inode>, request: &mut Request) -> Answer {
-        let asked @ TransferIn { handle, offset, size, flags, file_flags, .. } = request.take()?;
+        let transfer @ TransferIn { handle, offset, size, flags, .. } = request.take()?;
         let (open, bytes) = (self.handle(handle)?, offset..offset + u64::from(size));
         failpoint("fuse.read.begin").await;
         if flags & abi::TRANSFER_LOCK_OWNER == 0 {
             return self.fill(inode, &open, bytes, request).await;
         }
-        if self.cache.features.rereads_from_start && open.rereads.is_inherited.get() {
-            Box::pin(self.refuse_inherited_try(&open.rereads, request.header.thread, offset)).await?;
+        let asked = Asked { open: &open, thread: request.header.thread, transfer, is_write: false };
+        let read = || self.read_direct(inode, &open, offset, size, request);
+        if self.must_guard(asked) {
+            return Box::pin(self.guard_transfer(asked, read(), |it| bytes_moved(abi::Opcode::Read, it)))
+                .await;
         }
-        let read = async |offset, size| self.read_direct(inode, &open, offset, size, request).await;
-        if self.cache.features.rereads_from_start && open.rereads.concern(file_flags) {
-            return Box::pin(self.read_for_ring(&open, request.header.thread, asked, read)).await;
-        }
-        read(offset, size).await.inspect(|_| self.offer(handle, &open))
+        read().await.inspect(|_| self.offer(asked))
     }
 
     /// Reads past the page cache.
@@ -89,8 +88,9 @@ impl Adapter {
         let expect_wanted = || if self.interrupts.is_abandoned(request) { Err(Errno::INTR) } else { Ok(()) };
         self.cache.replace_witnesses(inode, bytes.clone());
         expect_wanted()?;
-        let (fill, arrived) = (self.cache.begin_fill(inode, bytes.clone(), request.header.unique), now());
-        file.pages().readers.add(request.header.thread);
+        let fill = self.cache.begin_fill(inode, bytes.clone(), request.header.unique, request.header.thread);
+        file.pages().last_reader.set(Some(request.header.thread));
+        self.cache.pages_wanted_by(inode, length as u64, request.header.thread);
         failpoint("fuse.fill.begin").await;
         if file.is_mapped() {
             self.cache.kernel.expect_dirty_pages().await;
@@ -132,7 +132,7 @@ impl Adapter {
             let is_early = !is_retry && file.has_aliases() && file.resizing.try_lock().is_err();
             expect_wanted()?;
             let (is_short, is_spoilt) =
-                (data.len() < length, self.cache.would_be_spoilt(inode, &bytes, &data, arrived));
+                (data.len() < length, self.cache.would_be_spoilt(inode, &bytes, &data));
             if is_retry && self.stage.get() != Stage::Serving {
                 // Other nodes could keep moving the size, and so keep this one from leaving.
                 return Err(Errno::NOTCONN);
@@ -145,15 +145,16 @@ impl Adapter {
             } else if is_early || inode.yields_to_alias() {
                 // The next try waits for it.
             } else if !inode.size.is_up_to(size, is_short) && self.cache.is_in_use(inode) {
-                if (is_read_ahead || inode.is_kept_large()) && effort.spent() >= READ_AHEAD_EFFORT_MAX {
+                if is_read_ahead && effort.spent() >= READ_AHEAD_EFFORT_MAX {
                     // A thread that keeps the size as it is (`FUSE_I_SIZE_UNSTABLE`) may be asleep on one of its pages.
-                    return Err(if is_read_ahead { Errno::AGAIN } else { Errno::IO });
+                    return Err(Errno::AGAIN);
                 }
                 self.cache.kernel.note_waiter(request.header.thread);
                 effort.spend(file, size, Box::pin(self.cache.approach(inode, size, is_short))).await?;
                 failpoint("fuse.fill.after_size").await;
             } else if !is_spoilt {
                 fill.finish();
+                self.cache.filled(inode, is_short.then_some(bytes.start + data.len() as u64));
                 self.cache.drop_after_punches(inode, &bytes, &data);
                 if file.is_mapped() {
                     self.pins.may_be_mapped(file);
@@ -162,6 +163,10 @@ impl Adapter {
                 return Ok(Reply::Data(data));
             } else if is_read_ahead {
                 return Err(Errno::AGAIN);
+            } else if effort.spent() >= READ_AHEAD_EFFORT_MAX && inode.may_keep_writer_from(&bytes) {
+                reached("a fill and a writer waited for each other");
+                tracing::warn!("a read of inode {} fails, since a cut has overtaken a write", file.id);
+                return Err(Errno::IO);
             } else {
                 effort.spend(file, size, sleep(PATIENCE / 10)).await?;
             }
@@ -200,7 +205,7 @@ impl Adapter {
     }
 
     pub(super) async fn write(&self, inode: &Inode, request: &mut Request) -> Answer {
-        let TransferIn { handle, offset, size, flags, file_flags, .. } = request.take()?;
+        let transfer @ TransferIn { handle, offset, size, flags, file_flags, .. } = request.take()?;
         let (open, data) = (self.handle(handle)?, request.take_bytes(size)?);
         let (file, end) = (&inode.file, offset + u64::from(size));
         let written = Ok(Reply::small(SizeOut { size, ..Default::default() }));
@@ -210,26 +215,16 @@ impl Adapter {
             return self.cache.write_backs.count(write_back).await.and(written);
         }
 
-        let found = inode.size.compare_found(offset, open.opened_at.get());
+        let has_found_more = inode.size.has_found_more(offset, open.opened_at.get());
+        let _unanswered = inode.size.lowering.writing();
         failpoint("fuse.write.begin").await;
         let has = |flag| file_flags as libc::c_int & flag != 0;
         let (thread, mut sender) = (request.header.thread, self.sender(request));
         sender.keeps_set_id = Some(flags & abi::WRITE_KILL_SUIDGID == 0);
+        sender.withholds_write = self.should_withhold(inode, has(libc::O_DIRECT));
         inode.locked_anew();
         // Unless it succeeds, the kernel may follow it with a truncate of its own.
         inode.size.failed_writer.set(Some(thread));
-        if self.cache.features.rereads_from_start && has(libc::O_DIRECT) {
-            Box::pin(self.refuse_rewrite(&open.rereads, thread)).await?;
-        }
-        let may_be_by_ring = self.cache.features.keeps_position
-            && (has(libc::O_DIRECT)
-                || self.cache.features.rereads_from_start && self.is_by_ring_worker(&open, thread));
-        let by = match has(libc::O_APPEND) {
-            true => By::PlainCall,
-            false => {
-                self.refuse_if_by_position(&open, (thread, may_be_by_ring), (offset, size), true).await?
-            }
-        };
         let write = Write {
             thread,
             ino: file.id.block().0,
@@ -244,9 +239,18 @@ impl Adapter {
             let first_page = offset - offset % self.cache.kernel.page_bytes();
             Box::pin(self.cache.clear_strays(file, first_page, thread)).await;
         }
+        let _lulls = match inode.size.may_be_below(end) && file.has_cached_readers() {
+            true => Box::pin(self.cache.lull_reads(file)).await,
+            false => Vec::new(),
+        };
         let confirmation = self.fs.confirmation(&open.handle);
-        let may_be_append = self.put(inode, &open, &write, found, &sender).await?;
-        open.rereads.written.note(offset, size.into(), by);
+        let (asked, put) = (Asked { open: &open, thread, transfer, is_write: true }, || {
+            self.put(inode, &open, &write, has_found_more, &sender)
+        });
+        let may_be_append = match self.must_guard(asked) {
+            true => Box::pin(self.guard_transfer(asked, put(), |_| size.into())).await?,
+            false => put().await?,
+        };
         failpoint("fuse.write.before_reply").await;
         if self.confirms_everything() && !has(libc::O_DSYNC) {
             confirmation.await.map_err(errno)?;
@@ -276,6 +280,7 @@ impl Adapter {
         offset: u64,
         data: &[u8],
     ) -> Result<(), Errno> {
+        failpoint("fuse.write_mapped.arrived").await;
         Box::pin(self.cache.witness(inode, offset, data)).await;
         failpoint("fuse.write_mapped.before_write").await;
         inode.file.pages().were_written.set(true);
@@ -302,7 +307,7 @@ impl Adapter {
         let how = match mode & !libc::FALLOC_FL_KEEP_SIZE {
             0 => Allocate::Reserve { keep_size },
             libc::FALLOC_FL_PUNCH_HOLE if keep_size => Allocate::Punch,
-            libc::FALLOC_FL_ZERO_RANGE => Allocate::Zero { keep_size },
+            // `FALLOC_FL_ZERO_RANGE` too: the kernel would hold its size while it waits for a page that needs the true one.
             _ => return Err(Errno::OPNOTSUPP),
         };
         let (open, file, end) = (self.handle(handle)?, &inode.file, offset + length);
@@ -317,17 +322,6 @@ impl Adapter {
         let _changing = self.changing(file, Some(offset..if punches { end } else { offset })).await?;
         file.note_change();
         let punching = punches.then(|| file.punching());
-        let judge = async || {
-            if !punches || keep_size {
-                return Ok(Zeroing::Safe);
-            }
-            let size = self.size_in_kernel(inode, true, false).await?.size;
-            Ok(Box::pin(self.cache.judge_zeroing(inode, end, size.max(end), request.header.thread)).await)
-        };
-        if judge().await? == Zeroing::Refused {
-            // Programs know this answer, and write zeros instead.
-            return Err(Errno::OPNOTSUPP);
-        }
         failpoint("fuse.allocate.before_change").await;
         let allocated = self.fs.allocate_for(&open.handle, how, offset, length, &self.sender(request)).await;
         punching.iter().for_each(|punching| punching.has_made_hole());
@@ -342,23 +336,11 @@ impl Adapter {
             self.fs.sync_own(&open.handle).await.map_err(errno)?;
         }
         self.confirm_change_of(file.id).await;
-        // The first reader may have come meanwhile, or after a lost lease a truncate.
-        let zeroing = judge().await?;
-        if zeroing == Zeroing::Refused {
-            tracing::warn!(
-                "zeroing a range of inode {} fails, since it has met a truncate and a read",
-                file.id
-            );
-            return Err(Errno::IO);
-        }
         failpoint("fuse.allocate.before_reply").await;
-        self.size_in_kernel(inode, true, false).await?;
+        self.size_in_kernel(inode).await?;
         self.cache.extended_by(inode, if keep_size { 0 } else { end }, request.header.thread);
         if punches {
             self.cache.punched_by(inode, offset..end, request.header.thread);
-        }
-        if zeroing == Zeroing::Unread {
-            self.cache.kept_large_by(inode, request.header.thread);
         }
         Ok(Reply::Empty)
     }

@@ -16,21 +16,12 @@ pub const WAIT_FOR_UNSEEN: std::time::Duration = std::time::Duration::from_milli
 
 /// The programs that use a mount.
 pub trait Callers {
-    /// False for a caller outside the node's PID namespace, whose credentials cannot be read, unless it is the node's own user.
-    fn serves(&self, thread: u32, uid: u32) -> bool;
-
     /// The credentials of `thread`, which is waiting for a reply and has called itself this user and group.
     /// `None` if they cannot be learned.
     fn credentials(&self, thread: u32, uid: u32, gid: u32) -> Option<Credentials>;
 
     /// The process to which `thread` belongs, unless that has gone or is hidden. The look waits for nothing.
     fn program_of(&self, thread: u32) -> Option<Program>;
-
-    /// The user and the group of `thread` itself, whatever it has been lent.
-    fn own_ids(&self, thread: u32) -> Option<(u32, u32)>;
-
-    /// Whether `thread` itself has `CAP_FSETID` or is in `group`, whatever it has been lent.
-    fn keeps_set_id(&self, thread: u32, group: Option<u32>) -> bool;
 
     /// Whether `thread` has a descriptor of the file numbered `ino`, and none of another that has had the same path.
     fn holds_without_namesake(&self, thread: u32, ino: u64) -> LocalBoxFuture<'static, bool>;
@@ -80,12 +71,9 @@ pub trait Callers {
     /// Whether `thread`, which waits for a reply, may be carrying out an operation of `io_uring`.
     fn may_be_in_a_ring(&self, thread: u32) -> LocalBoxFuture<'static, bool>;
 
-    /// Whether this request is seen to be the first of a ring's operation at its descriptor's position, or if it
-    /// [`Transfer::is_after_ring`], of any call there.
-    fn goes_by_position(&self, transfer: Transfer) -> LocalBoxFuture<'static, bool>;
-
-    /// Whether `thread` is waiting in a try of a ring's operation that the kernel had queued, and not in its submission.
-    fn is_in_queued_try(&self, thread: u32) -> LocalBoxFuture<'static, bool>;
+    /// Whether this request is of a ring's operation at its descriptor's position, or if it [`Transfer::is_in_doubt`],
+    /// of any call there. `None` if it may be. An append never gives `Some(true)`.
+    fn goes_by_position(&self, transfer: Transfer) -> LocalBoxFuture<'static, Option<bool>>;
 
     /// Whether the program of `thread` has itself asked for the truncate to `size` that it is waiting for. `None` if that
     /// cannot be told.
@@ -126,9 +114,6 @@ pub trait Callers {
     /// Whether `thread` is looking up the last name of a [`Check::OfCreate`]. That request must not have had its reply.
     fn is_about_to_create(&self, thread: u32) -> LocalBoxFuture<'static, bool>;
 
-    /// Whether the lookup that `thread` waits for only checks a dentry that an overlay keeps.
-    fn is_revalidating_overlay(&self, thread: u32) -> LocalBoxFuture<'static, bool>;
-
     /// Where `thread`, which is waiting to read `bytes` of the file with the number `ino`, will get them. Only if it
     /// `may_repeat` can the answer be [`Buffer::Repeatable`].
     fn buffer_of(
@@ -160,6 +145,21 @@ pub trait Callers {
     /// Ready once `thread`, which is waiting for a reply, is sure to die of a signal. Never, if that cannot be told.
     /// The sender of a read-ahead does not wait, and may also be gone.
     fn killed(&self, thread: u32, may_be_gone: bool) -> LocalBoxFuture<'static, ()>;
+
+    /// The process group of `thread`, and whether that thread is its process's first. This is no look, and is cheap.
+    fn group_of(&self, thread: u32) -> (u32, bool) {
+        (thread, true)
+    }
+
+    /// Whether no process is left of this `group`.
+    fn has_group_ended(&self, _group: u32) -> bool {
+        true
+    }
+
+    /// Whether no thread has this id any more.
+    fn has_ended(&self, _thread: u32) -> bool {
+        false
+    }
 
     /// How long a call may wait before its sender is looked at.
     fn grace(&self) -> std::time::Duration;
@@ -195,14 +195,14 @@ pub enum Sight {
 #[derive(Clone, Copy)]
 #[allow(missing_docs, reason = "as in `Write`")]
 pub struct Transfer {
-    /// Whether a ring has just transferred these bytes without moving the position.
-    pub is_after_ring: bool,
+    /// Whether a ring may have left the position at its offset.
+    pub is_in_doubt: bool,
     pub thread: u32,
     pub ino: u64,
     pub offset: u64,
-    pub length: usize,
     pub is_write: bool,
-    pub cut_at_pages: Option<u16>,
+    /// Whether it is a write through a descriptor with `O_APPEND`.
+    pub is_append: bool,
 }
 
 /// A `WRITE` of a program.
@@ -230,8 +230,11 @@ pub struct WriteCall {
     pub place: Place,
     /// How many bytes follow, if this looks like the first of several requests of a call that is no longer than one.
     pub bytes_to_come: u64,
-    /// All the bytes of such a call, if they begin with this request's, and no other process can take its buffer away.
+    /// All the bytes of such a call, if they could be fetched and begin with this request's.
     pub whole: Option<Bytes>,
+    /// Whether such a call is cut for the number of its segments, rather than for its length: it has more segments than a
+    /// request has pages, or its first request is less than half full.
+    pub is_scattered: bool,
     /// False if this is seen to be no earlier request than the last of such a call.
     pub may_go_on: bool,
     /// Tells a call of several requests from every other: its thread, and how many writes that has finished.
@@ -241,7 +244,7 @@ pub struct WriteCall {
 impl WriteCall {
     /// One of which only the `place` is known.
     pub fn at(place: Place) -> Self {
-        Self { place, bytes_to_come: 0, whole: None, may_go_on: true, serial: None }
+        Self { place, bytes_to_come: 0, whole: None, is_scattered: false, may_go_on: true, serial: None }
     }
 }
 
@@ -253,7 +256,7 @@ pub type FileBytes = (u64, Range<u64>);
 pub enum Copies {
     /// If it has a file open for direct reads, they may go to any of its mappings.
     Possible,
-    /// It must also use AIO or a ring, and the machine must count a pinned page. Not every file system has its pins counted.
+    /// It must also use AIO or a ring. If those files are all on block devices, the machine must count a pinned page too.
     Likely,
 }
 

@@ -17,6 +17,9 @@ use crate::protocol::abi::NodeId;
 use crate::protocol::notification::Notification;
 use crate::protocol::reply::Reply;
 
+/// The rights and the size that the kernel has for each of some inodes, if it has that inode.
+pub type Review = Vec<Option<(Rights, u64)>>;
+
 /// Gives the generation of an inode, unless that has been forgotten.
 pub type Generations = Box<dyn Fn(NodeId) -> Option<u32>>;
 
@@ -51,8 +54,8 @@ pub trait Kernel: Callers + Watchdog {
     /// Starts to do that to each of `inodes`. False if the mount is out of reach.
     fn expire_names(&self, inodes: Vec<NodeId>) -> LocalBoxFuture<'static, bool>;
 
-    /// Does [`Kernel::expire_names`] and [`Kernel::rights_of`] for many `inodes` in one call. `None` if it cannot.
-    fn review(&self, inodes: Vec<NodeId>) -> LocalBoxFuture<'static, Option<Vec<Option<Rights>>>>;
+    /// Does [`Kernel::expire_names`], [`Kernel::rights_of`] and [`Kernel::size_of`] for many `inodes` in one call. `None` if it cannot.
+    fn review(&self, inodes: Vec<NodeId>) -> LocalBoxFuture<'static, Option<Review>>;
 
     /// Whether a [`Notification::RaiseSize`] for `inode` still waits for a thread or a processor, and not yet for its page.
     fn has_yet_to_raise(&self, inode: NodeId) -> bool;
@@ -63,17 +66,14 @@ pub trait Kernel: Callers + Watchdog {
     /// Whether the connection has been ended under a mount that may live on, as by `umount -f`. Notifications do nothing then.
     fn is_cut_off(&self) -> bool;
 
-    /// Says that the node's own `thread` has asked the file numbered `ino` for [`PROBE_ATTRIBUTE`](crate::PROBE_ATTRIBUTE).
-    fn note_probe(&self, thread: u32, ino: u64);
-
     /// Whether the machine ends a connection that leaves a request unanswered for too long.
     fn times_requests_out(&self) -> bool;
 
     /// Whether a security module has a say in each file's removal.
     fn has_security_labels(&self) -> bool;
 
-    /// Whether the mount is of a type that is told of `sync` and `syncfs`, whatever the handshake says.
-    fn passes_on_syncs(&self) -> bool;
+    /// What the kernel has been seen to do.
+    fn habits(&self) -> crate::Habits;
 
     /// Says where to find the generation of an inode, without which the node's own calls cannot open its file handle.
     fn learn_generations(&self, of: Generations);
@@ -81,8 +81,8 @@ pub trait Kernel: Callers + Watchdog {
     /// An inode's `i_size`, by a call that sends no request for it. `None` if it cannot be reached.
     fn size_of(&self, inode: NodeId) -> LocalBoxFuture<'static, Option<u64>>;
 
-    /// The same for the attributes by which it checks permissions. Unless the inode `is_open`, only a file handle is tried.
-    fn rights_of(&self, inode: NodeId, is_open: bool) -> LocalBoxFuture<'static, Option<Rights>>;
+    /// The same for the attributes by which it checks permissions.
+    fn rights_of(&self, inode: NodeId) -> LocalBoxFuture<'static, Option<Rights>>;
 
     /// Starts a `stat` of the node's own that must send a request. Once that call has returned, the result is its thread.
     fn stat(&self, inode: NodeId) -> LocalBoxFuture<'static, u32>;
@@ -145,12 +145,19 @@ pub trait Kernel: Callers + Watchdog {
     /// Prepares a walk of the node's own from the root of the mount through these directories.
     fn walker(&self, names: Vec<Bytes>) -> LocalBoxFuture<'static, Option<Walker>>;
 
+    /// Prepares a rename of the node's own between two such paths of files. It leaves a whiteout, or is an exchange in the name of
+    /// [`REPEATER_GROUP`].
+    fn repeater(&self, paths: [Vec<Bytes>; 2], is_exchange: bool) -> LocalBoxFuture<'static, Option<Walker>>;
+
     /// `fs.fuse.max_pages_limit`, if the kernel has that setting.
     fn request_pages_limit(&self) -> Option<u16>;
 
     /// The size of a page.
     fn page_bytes(&self) -> u64;
 }
+
+/// Marks root's exchanges that are only to move dentries. It is the highest id that is not commonly given a meaning.
+pub const REPEATER_GROUP: u32 = u32::MAX - 2;
 
 /// How many pages one [`HeldPages`] has room for.
 pub const HELD_PAGES_MAX: usize = 64;
@@ -193,12 +200,4 @@ pub enum Walk {
     Thwarted,
     /// Another would do no better.
     Impossible,
-}
-
-/// The length of the names that our own lookups ask for: one more than a file's name can have.
-pub const OWN_NAME_BYTES: usize = 256;
-
-/// The inode that one of our own lookups asks for.
-pub fn inode_named(name: &[u8]) -> Option<NodeId> {
-    str::from_utf8(name).ok().filter(|name| name.len() == OWN_NAME_BYTES)?.parse().ok().map(NodeId)
 }

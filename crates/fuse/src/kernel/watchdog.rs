@@ -1,5 +1,7 @@
 //! What is to be done to the kernel when the node cannot: once its lease is out, or it has ended.
 
+use allmend_env::Instant;
+
 use crate::protocol::abi::NodeId;
 
 /// The size that a file is left with. No program reads that far.
@@ -17,18 +19,46 @@ pub trait Watchdog {
     /// node can. A drop of pages does that.
     fn post_gate(&self, dir: NodeId) -> Option<Posted>;
 
+    /// The same for the attributes of any inode. Its pages stay.
+    fn post_grant(&self, inode: NodeId) -> Option<Posted>;
+
     /// Leaves the requests under way unanswered `until` then if this process dies. False if the connection has ended.
-    fn keep_callers(&self, until: allmend_env::Instant) -> bool;
+    fn keep_callers(&self, until: Instant) -> bool;
 
     /// Has the pages of an inode dropped if the lease ends, for as long as the result lives. `None` if only the node can.
-    fn post_pages(&self, inode: NodeId, may_be_dirtied: bool) -> Option<Posted>;
+    fn post_pages(&self, inode: NodeId, kind: PageKind) -> Option<Posted>;
 
-    /// Has the end of an open file hidden if the node ends, for as long as the result lives.
-    fn post(&self, inode: NodeId) -> Option<Posted>;
-
-    /// Has the end of an inode of this size hidden until a successor comes, if the node ends while the result lives.
-    fn post_end(&self, inode: NodeId, size: u64) -> Option<Posted>;
+    /// Has the end of an open file hidden if the node ends, for as long as the result lives. If its pages cannot be
+    /// dropped then, that `user` is killed.
+    fn post(&self, inode: NodeId, user: Option<User>) -> Option<Posted>;
 
     /// Keeps the size of `inode` as it is until `thread` has run, if the node ends while the result lives.
     fn post_seek(&self, inode: NodeId, thread: u32) -> Option<Posted>;
+}
+
+/// A process group that has had a descriptor, and so may have mapped its file.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct User {
+    /// Zero if it is outside the node's PID namespace.
+    pub group: u32,
+    /// A thread that was in it.
+    pub thread: u32,
+    /// Whether that is its process's first, and no other in the group is known to have had the descriptor. Of the
+    /// others, only those that are younger than the descriptor can then have it.
+    pub is_alone: bool,
+    /// A moment at which those ids were theirs.
+    pub known_at: Instant,
+    /// The descriptor was opened no earlier.
+    pub opened_at: Instant,
+}
+
+/// What an inode's pages are to the watchdog.
+#[derive(Clone, Copy)]
+pub enum PageKind {
+    /// They must be gone within the lease's margin.
+    Clean,
+    /// They may be dirty, and their drop may then block.
+    Writable,
+    /// Other nodes leave them alone for the time that the heartbeat states.
+    Pinned,
 }

@@ -59,6 +59,7 @@ pub mod feature {
     pub const BIG_WRITES: u64 = 1 << 5;
     pub const DONT_MASK: u64 = 1 << 6;
     pub const FLOCK_LOCKS: u64 = 1 << 10;
+    pub const AUTO_INVAL_DATA: u64 = 1 << 12;
     pub const PARALLEL_DIROPS: u64 = 1 << 18;
     pub const POSIX_ACL: u64 = 1 << 20;
     pub const MAX_PAGES: u64 = 1 << 22;
@@ -104,6 +105,7 @@ pub const WRITE_KILL_SUIDGID: u32 = 1 << 2;
 pub const OPEN_FOR_EXEC: u32 = 1 << 5;
 pub const LOCK_FLOCK: u32 = 1 << 0;
 
+pub const NOTIFY_POLL: i32 = 1;
 pub const NOTIFY_INVALIDATE_INODE: i32 = 2;
 pub const NOTIFY_INVALIDATE_ENTRY: i32 = 3;
 pub const NOTIFY_STORE: i32 = 4;
@@ -165,7 +167,7 @@ layouts! {
     XattrIn { size: u32, flags: u32 }
     FallocateIn { handle: u64, offset: u64, length: u64, mode: i32, _padding: u32 }
     CopyIn { from_handle: u64, from_offset: u64, to_node: u64, to_handle: u64, to_offset: u64, length: u64, _flags: u64 }
-    PollIn { handle: u64, _waiter: u64, _flags: u32, events: u32 }
+    PollIn { handle: u64, waiter: u64, _flags: u32, events: u32 }
     LseekIn { handle: u64, offset: u64, whence: i32, _padding: u32 }
     StatfsOut {
         blocks: u64, blocks_free: u64, blocks_available: u64, files: u64, files_free: u64, block_bytes: u32,

@@ -29,6 +29,8 @@ pub enum Notification {
     AwaitLock(NodeId),
     /// Drops those of the inodes that are not in use. Kernels before 6.18 refuse this.
     Prune(Vec<NodeId>),
+    /// Wakes whoever polls the descriptor that a `POLL` has given this number.
+    WakePoller(u64),
 }
 
 impl Notification {
@@ -51,6 +53,7 @@ impl Notification {
                 let body = StoreOut { node: inode.0, offset: size - 1, size: 1, ..Default::default() };
                 (abi::NOTIFY_STORE, body.as_bytes().to_vec())
             }
+            Self::WakePoller(waiter) => (abi::NOTIFY_POLL, waiter.as_bytes().to_vec()),
             Self::Prune(inodes) => {
                 let head = PruneOut { count: inodes.len() as u32, ..Default::default() };
                 (abi::NOTIFY_PRUNE, [head.as_bytes(), inodes.as_bytes()].concat())

@@ -6,7 +6,7 @@
 use allmend_format::FileId;
 use bytes::Bytes;
 
-use super::{Field, Record, Tables};
+use super::{Record, Tables};
 use crate::protocol::abi::{Attr, NodeId};
 
 pub(super) const WORDS: usize = 48;
@@ -22,8 +22,16 @@ const PAGES: usize = 5;
 const FILE: usize = 6;
 const PARENT: usize = 8;
 const NAME: usize = 9;
+/// The last thread that may still be in a write, if any, and in the next word the end to which it raises the size.
+const WRITER: usize = WORDS - 5;
 /// The thread that has yet to store a size which it was sent, if any. It has the inode's lock, so there is only one.
 const RESIZER: usize = WORDS - 3;
+/// In the same word, for an inode that may have lost an ACL.
+const LOST_ACL: u64 = 1 << 32;
+/// Likewise, for one whose size a waiting read may have found too small.
+const OLD_END: u64 = 1 << 40;
+/// Likewise, for one whose writers would wait for a successor.
+const TAILED: u64 = 1 << 41;
 /// The last thread that may still be clearing pages, if any, and in the next word from which size on.
 const TRUNCATOR: usize = WORDS - 2;
 
@@ -45,12 +53,12 @@ fn stamp_of(attr: &Attr) -> u64 {
 
 impl Tables {
     pub(crate) fn add_inode(&self, id: NodeId, file: FileId, told: &Attr) -> InodeRecord {
-        self.header.set(Field::LastInode, id.0.max(self.header.get(Field::LastInode)));
         let [first, second]: [u64; 2] = zerocopy::transmute!(file);
         let (mode, owner) = (pair(told.rdev, told.mode), pair(told.uid, told.gid));
         let record = InodeRecord(self.inodes.add(&[id.0, 1, mode, owner, told.size, 0, first, second, 0, 0]));
         record.clear_truncator();
-        record.set_resizer(0);
+        record.clear_writer();
+        record.0.set(RESIZER, 0);
         record
     }
 
@@ -138,7 +146,7 @@ impl InodeRecord {
     pub fn set_name(self, parent: NodeId, name: &[u8]) {
         self.clear_name();
         self.0.set(PARENT, parent.0);
-        self.0.set_bytes(NAME, name.get(..name.len().min(8 * (RESIZER - NAME - 1))).unwrap_or_default());
+        self.0.set_bytes(NAME, name.get(..name.len().min(8 * (WRITER - NAME - 1))).unwrap_or_default());
     }
 
     pub fn clear_name(self) {
@@ -150,7 +158,35 @@ impl InodeRecord {
     }
 
     pub fn set_resizer(self, thread: u32) {
-        self.0.set(RESIZER, thread.into());
+        self.0.set(RESIZER, self.0.get(RESIZER) & !u64::from(u32::MAX) | u64::from(thread));
+    }
+
+    pub fn may_have_lost_acl(self) -> bool {
+        self.0.get(RESIZER) & LOST_ACL != 0
+    }
+
+    pub fn note_lost_acl(self) {
+        self.0.set(RESIZER, self.0.get(RESIZER) | LOST_ACL);
+    }
+
+    pub fn has_old_end(self) -> bool {
+        self.0.get(RESIZER) & OLD_END != 0
+    }
+
+    pub fn set_old_end(self, has: bool) {
+        self.set_flag(OLD_END, has);
+    }
+
+    pub fn is_tailed(self) -> bool {
+        self.0.get(RESIZER) & TAILED != 0
+    }
+
+    pub fn set_tailed(self, is: bool) {
+        self.set_flag(TAILED, is);
+    }
+
+    fn set_flag(self, flag: u64, is_set: bool) {
+        self.0.set(RESIZER, self.0.get(RESIZER) & !flag | if is_set { flag } else { 0 });
     }
 
     pub fn truncator(self) -> Option<(u32, u64)> {
@@ -164,6 +200,19 @@ impl InodeRecord {
 
     pub fn clear_truncator(self) {
         self.0.set(TRUNCATOR, 0);
+    }
+
+    pub fn writer(self) -> Option<(u32, u64)> {
+        Some((self.0.get(WRITER) as u32, self.0.get(WRITER + 1))).filter(|(thread, _)| *thread != 0)
+    }
+
+    pub fn set_writer(self, thread: u32, end: u64) {
+        self.0.set(WRITER + 1, end);
+        self.0.set(WRITER, thread.into());
+    }
+
+    pub fn clear_writer(self) {
+        self.0.set(WRITER, 0);
     }
 
     pub fn may_have_pages(self) -> bool {

@@ -7,6 +7,7 @@
 //! **The layout is shared between releases.** A new one may use words that older ones leave zero. Any other change takes
 //! a new [`LAYOUT`], which older releases refuse.
 
+pub(crate) mod grants;
 pub(crate) mod inodes;
 mod notes;
 
@@ -14,14 +15,11 @@ use std::cell::RefCell;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-pub(crate) use self::notes::Deed;
 pub use self::notes::Note;
+pub(crate) use self::notes::Slip;
 use crate::kernel::OPEN_MAX;
 
 const LAYOUT: u64 = u64::from_be_bytes(*b"allmend2");
-
-/// The same, but that node ids are counted and have no generation. Such a mount stays so, and can be handed back.
-const LAYOUT_OF_COUNTED_IDS: u64 = u64::from_be_bytes(*b"allmend1");
 
 const HEADER_WORDS: usize = 512;
 
@@ -36,9 +34,20 @@ pub const LATE_MAX: usize = 256;
 /// Where the rest of it takes the start of each request that is being read, if the kernel would not send that again.
 const INBOX: usize = LATE + LATE_MAX;
 
-/// The words in a record and the records in a table, in the order of the fields of [`Tables`].
-const SHAPES: [(usize, usize); 5] =
-    [(inodes::WORDS, 1 << 24), (8, OPEN_MAX), (1, OPEN_MAX), (2, OPEN_MAX), (notes::WORDS, 1 << 20)];
+/// The words in a record and the records in a table, in the order of the fields of [`Tables`]. Each later table takes its
+/// room from the last, which is spare. Older releases have it all as chunks, and never get that far.
+const SHAPES: [(usize, usize); 10] = [
+    (inodes::WORDS, 1 << 24),
+    (8, OPEN_MAX),
+    (1, OPEN_MAX),
+    (2, OPEN_MAX),
+    (notes::WORDS, 1 << 19),
+    (8, 1 << 24),
+    (2, OPEN_MAX),
+    (2, OPEN_MAX),
+    (grants::WORDS, OPEN_MAX / 8),
+    (20, OPEN_MAX),
+];
 
 /// A word of the header.
 #[derive(Clone, Copy)]
@@ -49,10 +58,8 @@ pub enum Field {
     IsIncomplete,
     /// Set by a node that has handed over with nothing left to lose, and cleared before its successor answers.
     IsOrderly,
-    /// The highest node id that the kernel has been given. It matters only where ids are counted.
-    LastInode,
-    /// The same for handles.
-    LastHandle,
+    /// The highest handle that the kernel has been given. The word before it is unused.
+    LastHandle = 4,
     /// The highest number of a request that was accepted, on a kernel that cannot send requests again.
     LastRequest,
     /// The last process that has read from the connection.
@@ -66,12 +73,10 @@ pub enum Field {
     /// Set if the watchdog has dropped every page of the open files before another node could change one, but for
     /// those of the [late inodes](Header::late_inodes).
     PagesWentInTime,
-    /// Set while a successor is putting the kernel's sizes right, so that the watchdog hides no more ends.
+    /// Keeps the watchdog of an earlier release from raising sizes between two nodes. The word after it is unused.
     EndsStay,
-    /// How many of the watchdog's children may be hiding one.
-    Hiders,
     /// The server in the high half, and its watchdog in the low.
-    Watchdog,
+    Watchdog = 13,
     /// The key in the last heartbeat that the disk has confirmed. Zero while the next two are being changed to another node's.
     BeatKey,
     /// Its writer's generation in the high half, and slot in the low.
@@ -80,6 +85,25 @@ pub enum Field {
     BeatCount,
     /// Set once an overlay has shown itself.
     HasMetOverlay,
+    /// Set if the mount has refused unseen callers and overlays' upper layers from its start.
+    HasAlwaysRefused,
+    /// Set if the mount may only be read, whatever the kernel's flags say.
+    RefusesChanges,
+    /// The server, once it has ended and a successor has dropped the pages between the fills that are waiting.
+    FillsPassed,
+    /// For how many nanoseconds, at least, other nodes would leave the server's pinned pages alone.
+    DropTimeStated,
+    /// Until when [`Field::PagesWentInTime`] may yet be set, since the watchdog is still dropping those.
+    PagesDueAt,
+    /// No trustee has had the open files since before this time.
+    EntrustedAt,
+    /// The nonce of the journal with the last commit that the disk has confirmed. Zero while the next two are being changed to
+    /// another journal's.
+    CommitNonce,
+    /// Its writer.
+    CommitNode,
+    /// Its position.
+    CommitPosition,
 }
 
 /// The header, which any thread or forked process may use.
@@ -130,6 +154,14 @@ pub struct Tables {
     /// Who would lose something if the node ended now.
     pub(crate) risks: Table,
     chunks: Table,
+    /// The advisory locks that programs hold.
+    pub(crate) locks: Table,
+    /// More words for each record of `handles`. See [`Table::beside`].
+    pub(crate) handles_annex: Table,
+    /// The same for `risks`.
+    pub(crate) risks_annex: Table,
+    /// The replies that may have yet to give a dentry a timeout.
+    grants: Table,
     notes: RefCell<notes::Index>,
 }
 
@@ -161,24 +193,36 @@ impl Tables {
         if header.get(Field::Layout) == 0 {
             header.set(Field::Layout, LAYOUT);
         }
-        let is_known = [LAYOUT, LAYOUT_OF_COUNTED_IDS].contains(&header.get(Field::Layout));
-        (is_known && Self::shrink_of(memory).is_some()).then_some(header)
+        (header.get(Field::Layout) == LAYOUT && Self::shrink_of(memory).is_some()).then_some(header)
     }
 
     /// The tables in `memory`, which no other process may change from now on. `None` as for [`Tables::header_of`].
     pub fn open(memory: &'static [AtomicU64]) -> Option<Self> {
         let (header, shrink) = (Self::header_of(memory)?, Self::shrink_of(memory)?);
         let mut rest = &memory[HEADER_WORDS..];
-        let [inodes, handles, begun, risks, chunks] = std::array::from_fn(|index| {
-            let (width, records) = SHAPES[index];
-            let words = rest.split_off(..width * (records >> shrink)).expect("the length was checked");
-            let table =
-                Table { header, used: &memory[COUNTS + index], words, width, vacant: RefCell::default() };
-            table.vacant.replace(table.used_records().filter(|record| record.get(0) == 0).collect());
-            table
-        });
+        let [inodes, handles, begun, risks, chunks, locks, handles_annex, risks_annex, grants] =
+            std::array::from_fn(|index| {
+                let (width, records) = SHAPES[index];
+                let words = rest.split_off(..width * (records >> shrink)).expect("the length was checked");
+                let table =
+                    Table { header, used: &memory[COUNTS + index], words, width, vacant: RefCell::default() };
+                table.vacant.replace(table.used_records().filter(|record| record.get(0) == 0).collect());
+                table
+            });
         let notes = notes::Index::read(&chunks).into();
-        Some(Self { header, inodes, handles, begun, risks, chunks, notes })
+        Some(Self {
+            header,
+            inodes,
+            handles,
+            begun,
+            risks,
+            chunks,
+            locks,
+            handles_annex,
+            risks_annex,
+            grants,
+            notes,
+        })
     }
 }
 
@@ -198,6 +242,12 @@ impl Table {
         };
         self.used.store(used as u64 + 1, Release);
         Record(words)
+    }
+
+    /// The record that has the same place here as `record` has in `table`. It may still have the words of an earlier one.
+    pub fn beside(&self, table: &Self, record: Record) -> Option<Record> {
+        let bytes = record.0.as_ptr().addr().checked_sub(table.words.as_ptr().addr())?;
+        self.words.chunks(self.width).nth(bytes / size_of_val(record.0)).map(Record)
     }
 
     pub fn remove(&self, record: Record) {

@@ -20,9 +20,12 @@ const BYTES: usize = 4;
 
 const CHUNK_BYTES: usize = 8 * (WORDS - BYTES - 1);
 
-/// The name of a chunk that is no note, but the deed of the request whose number it has for a place. Its count is zero, so an
-/// older release takes it for a part of an unfinished note, and drops it.
-const DEED: u64 = 9;
+/// The name of a chunk that is no note, but the [`Slip`] of the request whose number it has for a place. Its count is zero, so
+/// an older release takes it for a part of an unfinished note, and drops it.
+const SLIP: u64 = u64::MAX;
+
+/// The words at which the two halves of a slip begin. Its word [`BYTES`] names the one that counts, or is zero.
+const HALVES: [usize; 2] = [BYTES + 1, (BYTES + 1 + WORDS) / 2];
 
 /// What a note is about.
 #[derive(Clone, Copy)]
@@ -31,12 +34,20 @@ pub enum Note {
     Barred,
     /// The advisory locks that other nodes hold in trust.
     Bequest,
-    /// The closes that have ended some of those since.
+    /// The id of those, from before other nodes are asked to hold them until that note is written.
+    Estate,
+    /// The node whose advisory locks are in their table, and those that have tried to take them up.
+    LockHolders,
+    /// The closes that have ended locks while no node served.
     Closes,
     /// The directories whose dentries may be elsewhere than their records say.
     Strays,
     /// The directories whose records the latest renames have changed, each after the number of its request.
     Renamed,
+    /// The calls whose later pieces have been written with their first.
+    WrittenAhead,
+    /// The threads whose renames have been sent back.
+    SecondTries,
     /// A request with this number, which the kernel cannot send again.
     Request(u64),
 }
@@ -51,22 +62,31 @@ impl Note {
             Self::Closes => 3,
             Self::Strays => 8,
             Self::Renamed => 10,
+            Self::Estate => 12,
+            Self::LockHolders => 11,
+            Self::SecondTries => 14,
+            Self::WrittenAhead => 15,
             Self::Request(unique) => Self::FIRST_REQUEST + unique,
         }
     }
 }
 
-/// One that is being replaced reads as empty, which leaves its call in doubt.
+/// The notes of one call's [intent](allmend_fs::Intent). Those that are being replaced read as the old ones or as the new.
 #[derive(Clone, Copy)]
-pub(crate) struct Deed(Record);
+pub(crate) struct Slip(Record);
 
-impl Deed {
+impl Slip {
+    /// If the `bytes` do not fit, it reads as empty, which leaves its call in doubt.
     pub fn set(self, bytes: &[u8]) {
-        self.0.set_bytes(BYTES, bytes);
+        let half = HALVES[usize::from(self.0.get(BYTES) == HALVES[0] as u64)];
+        let fits = bytes.len() < 8 * (HALVES[1] - HALVES[0]) - 8;
+        self.0.set_bytes(half, if fits { bytes } else { &[] });
+        self.0.set(BYTES, half as u64);
     }
 
     pub fn get(self) -> Vec<u8> {
-        self.0.bytes(BYTES).collect()
+        let half = HALVES.into_iter().find(|half| *half as u64 == self.0.get(BYTES));
+        half.into_iter().flat_map(|half| self.0.bytes(half)).collect()
     }
 }
 
@@ -84,7 +104,7 @@ impl Index {
         for (serial, mut chunks) in versions {
             index.last_serial = serial;
             chunks.sort_by_key(|chunk| chunk.get(PLACE));
-            if chunks[0].get(NAME) == DEED {
+            if chunks[0].get(NAME) == SLIP {
                 continue;
             }
             let is_whole = chunks.len() as u64 == chunks[0].get(COUNT);
@@ -117,29 +137,39 @@ impl Tables {
         old.into_iter().flatten().for_each(|chunk| self.chunks.remove(chunk));
     }
 
-    /// Adds a place for the [deeds](allmend_fs::keep_deeds) of the request with this number.
-    pub(crate) fn add_deed(&self, unique: u64) -> Deed {
+    /// Adds an empty slip for the request with this number.
+    pub(crate) fn add_slip(&self, unique: u64) -> Slip {
         let index = &mut *self.notes.borrow_mut();
         index.last_serial += 1;
-        Deed(self.chunks.add(&[index.last_serial, DEED, unique, 0, 0]))
+        Slip(self.chunks.add(&[index.last_serial, SLIP, unique, 0, 0]))
     }
 
     /// Each of those, with its request.
-    pub(crate) fn deeds(&self) -> impl Iterator<Item = (u64, Deed)> + use<> {
+    pub(crate) fn slips(&self) -> impl Iterator<Item = (u64, Slip)> + use<> {
         self.chunks
             .records()
-            .filter(|chunk| chunk.get(NAME) == DEED)
-            .map(|chunk| (chunk.get(PLACE), Deed(chunk)))
+            .filter(|chunk| chunk.get(NAME) == SLIP)
+            .map(|chunk| (chunk.get(PLACE), Slip(chunk)))
     }
 
-    pub(crate) fn remove_deed(&self, deed: Deed) {
-        self.chunks.remove(deed.0);
+    pub(crate) fn remove_slip(&self, slip: Slip) {
+        self.chunks.remove(slip.0);
     }
 
     /// The bytes of a note, or none.
     pub fn note(&self, note: Note) -> Vec<u8> {
         let index = self.notes.borrow();
         index.notes.get(&note.name()).into_iter().flatten().flat_map(|chunk| chunk.bytes(BYTES)).collect()
+    }
+
+    /// Replaces a note that holds only until another node has served. An older release would leave it in place.
+    pub(crate) fn write_servers_note(&self, note: Note, bytes: &[u8]) {
+        self.write_note(note, &[self.header.get(Field::Server).as_bytes(), bytes].concat());
+    }
+
+    /// The bytes of such a note, if it still holds.
+    pub(crate) fn servers_note(&self, note: Note) -> Vec<u8> {
+        self.note(note).strip_prefix(self.header.get(Field::Server).as_bytes()).unwrap_or_default().to_vec()
     }
 
     /// Keeps a copy of a request that the kernel would not send again, unless it has one or gets no reply.

@@ -56,16 +56,17 @@ impl Chap {
         }
     }
 
-    /// Reads the initiator's line, `USER:SECRET`, and the target's if there is a second.
+    /// Reads the initiator's line, `USER:SECRET`, and the target's if there is a second. `#` begins a line of comment.
     pub fn parse(text: &str) -> io::Result<Chap> {
-        let mut lines = text.split(['\r', '\n']).filter(|line| !line.trim().is_empty());
+        let mut lines = text.split(['\r', '\n']).filter(|line| line.trim().starts_with(|first| first != '#'));
         let initiator = Credentials::parse(lines.next().unwrap_or_default())?;
         let target = lines.next().map(Credentials::parse).transpose()?;
         if lines.next().is_some() {
             return Err(violation("write at most two lines: the nodes' USER:SECRET, and then the disk's"));
         }
         // Or a stranger could have a node work out the answer to its own challenge (RFC 7143, 9.2.1).
-        if target.as_ref().is_some_and(|target| target.secret == initiator.secret) {
+        let is_shared = |it: Credentials| initiator.readings().iter().any(|own| own.secret == it.secret);
+        if target.iter().flat_map(Credentials::readings).any(is_shared) {
             return Err(violation("the disk's secret, in the second line, must differ from the nodes'"));
         }
         Ok(Chap { initiator, target })
@@ -74,21 +75,32 @@ impl Chap {
 
 impl Credentials {
     fn parse(line: &str) -> io::Result<Credentials> {
-        match line.split_once(':') {
-            Some((user, secret)) if !user.is_empty() && secret.len() >= SECRET_BYTES_MIN => {
-                // It is not cut off, since the array may have it too.
-                if [user, secret].iter().any(|part| part.trim() != *part) {
-                    tracing::warn!(
-                        "a CHAP user or secret begins or ends with a space, which counts as part of it"
-                    );
-                }
-                Ok(Credentials { user: user.to_owned(), secret: secret.to_owned() })
-            }
-            _ => Err(violation(
-                "write one line, USER:SECRET, with a secret of 12 characters or more, \
+        let credentials = Self::readings_of(line).into_iter().next().ok_or_else(|| {
+            violation(
+                "write one line, USER:SECRET, with no # before it and a secret of 12 characters or more, \
                  and for mutual CHAP a second such line with the disk's",
-            )),
+            )
+        })?;
+        // It is not cut off, since the array may have it too.
+        if [&credentials.user, &credentials.secret].iter().any(|part| part.trim() != *part) {
+            tracing::warn!("a CHAP user or secret begins or ends with a space, which counts as part of it");
         }
+        Ok(credentials)
+    }
+
+    /// All that its line can mean, the likeliest first. An IQN may have colons, and so may a secret, so only the other end
+    /// knows where such a user ends. Any other ends at the first.
+    pub(crate) fn readings(&self) -> Vec<Credentials> {
+        Self::readings_of(&format!("{}:{}", self.user, self.secret))
+    }
+
+    fn readings_of(line: &str) -> Vec<Credentials> {
+        let is_iqn = line.trim_start().get(..4).is_some_and(|start| start.eq_ignore_ascii_case("iqn."));
+        let colons =
+            line.rmatch_indices(':').map(|(at, _)| at).filter(|at| is_iqn || line.find(':') == Some(*at));
+        let readings =
+            colons.map(|at| Credentials { user: line[..at].to_owned(), secret: line[at + 1..].to_owned() });
+        readings.filter(|it| !it.user.is_empty() && it.secret.len() >= SECRET_BYTES_MIN).collect()
     }
 }
 
@@ -134,8 +146,8 @@ impl Challenge {
 
     /// Whether `keys` hold the response of `user`.
     pub fn is_met(&self, user: &Credentials, keys: &Keys) -> bool {
-        keys.get("CHAP_N") == Some(&user.user)
-            && keys.get("CHAP_R").and_then(decode_binary) == Some(self.hash(user))
+        let (name, response) = (keys.get("CHAP_N"), keys.get("CHAP_R").and_then(decode_binary));
+        user.readings().iter().any(|it| name == Some(&it.user) && response == Some(self.hash(it)))
     }
 
     fn hash(&self, user: &Credentials) -> Vec<u8> {
@@ -181,6 +193,22 @@ mod tests {
             assert_eq!(decode_binary(text), Some(vec![1, 0xfb, 0xff, 0]), "{text}");
         }
         assert_eq!(["", "17", "0xg", "0b!", "0é"].map(decode_binary), [None, None, None, None, None]);
+    }
+
+    #[test]
+    fn a_user_may_be_an_iqn_and_a_line_may_be_a_comment() {
+        for user in
+            ["iqn.2026-01.com.example", "iqn.2026-01.com.example:render17", "iqn.1993-08.org.debian:01:5f2a"]
+        {
+            let chap =
+                Chap::parse(&format!("# old:open barley!\n{user}:open sesame!\n  #san:open millet!\n"))
+                    .unwrap();
+            assert_eq!(
+                (&*chap.initiator.user, &*chap.initiator.secret, chap.target),
+                (user, "open sesame!", None)
+            );
+        }
+        assert!(Chap::parse("#farm:open sesame!").is_err());
     }
 
     #[test]

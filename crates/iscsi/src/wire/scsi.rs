@@ -50,6 +50,7 @@ pub mod action {
     // MAINTENANCE IN
     pub const REPORT_TARGET_PORT_GROUPS: u8 = 0x0a;
     pub const REPORT_SUPPORTED_OPERATIONS: u8 = 0x0c;
+    pub const REPORT_TASK_MANAGEMENT: u8 = 0x0d;
 }
 
 /// The asymmetric access states of a target port group.
@@ -89,6 +90,9 @@ pub mod sense_key {
 
 /// Force unit access, in a command's second byte: durable before it is acknowledged.
 pub const FUA: u8 = 0x08;
+
+/// The bit for LOGICAL UNIT RESET, in the list of task management functions.
+pub const HAS_UNIT_RESET: u8 = 0x08;
 /// In a registration's parameters: keep the reservations through a loss of power.
 pub const APTPL: u8 = 0x01;
 

@@ -1,5 +1,6 @@
 //! One behaviour at a time.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use allmend_env::sim::{self, Fault, Sim};
 use allmend_env::{sleep, spawn, timeout};
 use allmend_format::{Block, NodeId, SECTOR_BYTES, Slot};
 use allmend_iscsi::Disk;
-use allmend_journal::{Change, Config, Error, Journal, Lsn, Replayed, salvage, scan};
+use allmend_journal::{Change, Config, Error, Journal, Lsn, Replayed, Ticket, salvage, scan};
 use futures::future::join_all;
 
 use crate::rig::{Rig, key_of, owner, scribble};
@@ -320,8 +321,18 @@ fn a_damaged_head_does_not_hinder_a_replay() {
 fn a_journal_that_reads_differently_every_time_is_not_called_damaged() {
     case(Config::default(), async |case| {
         case.commit(&case.block(0)).await;
-        case.rig.target.set_faults(Faults { flip_rate: 1.0, ..Faults::default() });
-        assert_eq!(case.fence_and_replay().await, Err(Error::Unsteady(ME.slot)));
+        // A replay first reads the table of bad sectors. The flips begin while it waits for the journal.
+        let offset = case.rig.superblock.journal_head_offset(ME.slot);
+        let slow = SlowRange { offset, bytes: 1, delay_ms: 2000 };
+        case.rig.target.set_faults(Faults { slow_ranges: vec![slow], ..Faults::default() });
+        let garble = async {
+            allmend_env::sleep(SECOND).await;
+            case.rig.target.set_faults(Faults { flip_rate: 1.0, ..Faults::default() });
+        };
+        assert_eq!(tokio::join!(case.fence_and_replay(), garble).0, Err(Error::Unsteady(ME.slot)));
+
+        let of_the_table = case.rig.replay(&case.rig.disk, ME).await.unwrap_err().to_string();
+        assert!(of_the_table.contains("the table of bad sectors reads differently"), "{of_the_table}");
     });
 }
 
@@ -425,5 +436,67 @@ fn an_image_does_not_go_home_while_its_commit_is_in_flight() {
         scribble(&mut block, 100);
         assert!(timeout(10 * SECOND, case.commit(&block)).await.is_err());
         assert_ne!(case.rig.read_home(&case.disk, block.addr()).await, Ok(block));
+    });
+}
+
+impl Case {
+    /// Commits a block, and returns what the journal has told of that.
+    async fn last_commit(&self, number: u64) -> Ticket {
+        let told = Rc::new(Cell::new(None));
+        let heard = told.clone();
+        self.journal.on_commit(move |ticket| heard.set(Some(ticket.to_words())));
+        self.commit(&self.block(number)).await;
+        Ticket::from_words(told.get().unwrap())
+    }
+
+    async fn is_undone(&self, ticket: Ticket) -> bool {
+        ticket.is_undone(&self.rig.disk, &self.rig.superblock).await.unwrap()
+    }
+}
+
+#[test]
+fn a_commit_that_the_disk_has_taken_back_is_missed_before_and_after_the_replay() {
+    case(Config::default(), async |case| {
+        let kept = case.last_commit(0).await;
+        let ring = case.rig.superblock.journal_area(ME.slot);
+        let snapshot = case.rig.target.peek(ring.start, (ring.end - ring.start) as usize);
+        let lost = case.last_commit(1).await;
+        case.rig.target.poke(ring.start, &snapshot);
+        assert!(case.is_undone(lost).await && !case.is_undone(kept).await);
+        case.fence_and_replay().await.unwrap();
+        assert!(case.is_undone(lost).await && !case.is_undone(kept).await);
+    });
+}
+
+#[test]
+fn no_commit_is_missed_on_a_correct_disk() {
+    case(Config::default(), async |case| {
+        let early = case.last_commit(0).await;
+        sleep(Config::default().checkpoint_after + SECOND).await;
+        case.spoil_sector(0).await;
+        assert!(!case.is_undone(early).await, "it is behind the tail");
+        let last = case.last_commit(1).await;
+        case.rig.target.set_faults(Faults { flip_rate: 0.2, ..Faults::default() });
+        for _ in 0..100 {
+            assert!(!case.is_undone(last).await, "a read was garbled");
+        }
+        case.lose_sector(last.to_words()[2]);
+        assert!(!case.is_undone(last).await, "its sector is bad");
+    });
+}
+
+#[test]
+fn nor_one_whose_ring_is_replayed_and_unmapped_during_the_search() {
+    case(Config::default(), async |case| {
+        let (last, Rig { disk, superblock, target, .. }) = (case.last_commit(0).await, &case.rig);
+        let slow = SlowRange { offset: superblock.journal_area(ME.slot).start, bytes: 1, delay_ms: 5000 };
+        target.set_faults(Faults { slow_ranges: vec![slow], ..Faults::default() });
+        let recover = async {
+            sleep(SECOND).await;
+            target.set_faults(Faults::default());
+            case.fence_and_replay().await.unwrap();
+            allmend_journal::unmap_if_closed(disk, superblock, ME.slot).await.unwrap();
+        };
+        assert!(!futures::join!(case.is_undone(last), recover).0);
     });
 }

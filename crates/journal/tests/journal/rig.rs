@@ -7,8 +7,10 @@ use allmend_cluster::{Fenced, RemappedDisk};
 use allmend_disk::simulated::SimDisk;
 use allmend_env::sim::Host;
 use allmend_env::{random, sleep};
+use allmend_format::remap::RemapTable;
 use allmend_format::{
-    BLOCK_BYTES, Block, BlockAddr, BlockKind, Damage, Feature, GroupId, NodeId, Owner, Plan, Superblock,
+    BLOCK_BYTES, Block, BlockAddr, BlockKind, Damage, Feature, GroupId, InSector, NodeId, Owner, Plan,
+    Superblock,
 };
 use allmend_iscsi::{Disk, Options};
 use allmend_journal::{Config, Journal, Replayed, Result};
@@ -56,16 +58,19 @@ impl Rig {
         let target = SimDisk::start(Host::new("disk", [10, 0, 1, 1].into()), DISK_BYTES);
         sleep(Duration::from_millis(1)).await;
         let plan = Plan { slots: Some(3), journal_bytes: Some(4 << 20) };
-        let mut superblock = Superblock::plan(DISK_BYTES, plan, random).unwrap();
-        // Only the journals are formatted, so it must not claim to have a table of bad sectors.
-        superblock.features = Default::default();
-        for &feature in Feature::ALL.iter().filter(|it| **it != Feature::TableCopy) {
-            superblock.features.announce(feature);
-            superblock.features.activate(feature);
-        }
+        let superblock = Superblock::plan(DISK_BYTES, plan, random).unwrap();
+        assert!(Feature::ALL.iter().all(|feature| superblock.features.is_active(*feature)));
         let disk = allmend_iscsi::connect(&target.url(), Options::default()).await.unwrap();
         disk.register(1).await.unwrap();
         disk.reserve().await.unwrap();
+        let table = RemapTable::default().encode(superblock.volume, 0).to_vec();
+        for offset in [
+            superblock.remap_table_offset(),
+            superblock.remap_copy_offset(),
+            superblock.remap_second_copy_offset(),
+        ] {
+            disk.write(offset, table.clone().into()).await.unwrap();
+        }
         allmend_journal::format_disk(&disk, &superblock).await.unwrap();
         Self { target, superblock, disk, hosts: Cell::new(0) }
     }

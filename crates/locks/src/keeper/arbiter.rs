@@ -16,6 +16,7 @@ use super::replica::Replica;
 use super::table::Holding;
 use super::values::Values;
 use crate::key::{Key, Level, Mode};
+use crate::lingering;
 use crate::message::{
     Change, Epoch, Grant, Grantee, Obstacle, Recall, Request, Ticket, ToHolder, ToKeeper, Urge,
 };
@@ -261,10 +262,12 @@ impl Lock<'_> {
         }
     }
 
-    /// Drops an entry that says less than none would. A creator that was listed unasked sends no release.
+    /// Drops an entry that says less than none would. A creator that was listed unasked sends no release. One that is silent
+    /// stays, since it could not be asked again, and would count as a writer.
     fn unlist_lone_creator(&mut self) {
         if let [Holding { node, ticket: Ticket::BIRTH, level: Level::Shared, .. }] = *self.holdings()
             && self.key.born == Some(node)
+            && self.post.placement.is_responsive(node)
             && self.queue.waiters.is_empty()
         {
             self.replica.apply(self.post, self.key, Change::Set(node, Ticket::BIRTH, Level::Nothing));
@@ -366,8 +369,14 @@ impl Lock<'_> {
         grantees.iter_mut().for_each(|grantee| grantee.recall = recall);
         let nodes: Vec<_> =
             grantees.iter().filter(|_| recall.is_some()).map(|grantee| grantee.node).collect();
-        let pinned_elsewhere = mode == Mode::Shared
-            || pinners(self.holdings(), grantees[0].node, &self.post.placement).next().is_some();
+        let pinned_elsewhere = match mode {
+            Mode::Shared => {
+                lingering::may_have_had_writer(&self.replica.table, self.key, &self.post.placement)
+            }
+            Mode::Exclusive => {
+                pinners(self.holdings(), grantees[0].node, &self.post.placement).next().is_some()
+            }
+        };
         let is_passed = |holding: &&Holding| {
             holding.node != grantees[0].node
                 && holding.level > mode.tolerates()

@@ -20,7 +20,7 @@ use bytes::Bytes;
 use self::arbiter::Arbiter;
 pub(crate) use self::last_writers::LastWriters;
 use self::replica::Replica;
-pub(crate) use self::table::{Row, Table};
+pub(crate) use self::table::{Holding, Row, Table};
 use crate::key::Level;
 use crate::message::{Change, Epoch, Message, Obstacle, Ticket, ToHolder, ToKeeper};
 use crate::placement::{Keepers, Partition, Placement};

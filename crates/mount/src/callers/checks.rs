@@ -65,12 +65,6 @@ pub fn is_about_to_create(thread: u32) -> bool {
     bare_registers(thread).flatten().is_some_and(|call| is_creating_in(thread, call))
 }
 
-/// See [`Callers::is_revalidating_overlay`](allmend_fuse::Callers::is_revalidating_overlay). Either function may be inlined.
-pub fn is_revalidating_overlay(thread: u32) -> bool {
-    bare_registers(thread).is_some()
-        && (sleeps_in(thread, b"ovl_revalidate_real") || sleeps_in(thread, b"ovl_dentry_revalidate_common"))
-}
-
 /// See [`Callers::is_within`](allmend_fuse::Callers::is_within).
 pub fn is_within(thread: u32, start: &str) -> bool {
     bare_registers(thread).is_some()

@@ -4,7 +4,7 @@ use std::fs;
 use std::ops::Range;
 
 use allmend_fuse::{Copies, FileBytes};
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, FileType, Statx, StatxFlags, statx};
 
 use crate::callers::descriptors::flags_of;
 use crate::callers::procfs::numbers_in;
@@ -20,11 +20,14 @@ const COUNTS_MAX: usize = 10;
 /// See [`Callers::copies_under_way`](allmend_fuse::Callers::copies_under_way).
 pub fn copies_under_way(connection: Connection, mappers: &[u32], which: Copies) -> Vec<FileBytes> {
     let threads = numbers_in("/proc").flat_map(|process| numbers_in(&format!("/proc/{process}/task")));
-    let unseen = mappers.iter().flat_map(|thread| pinned_unseen(*thread, connection, which));
-    let mut found = Vec::from_iter(unseen);
-    if which == Copies::Likely && !found.is_empty() && is_nothing_pinned() {
+    let unseen = |thread| pinned_unseen(thread, connection, which);
+    let (counted, uncounted): (Vec<u32>, Vec<u32>) =
+        mappers.iter().partition(|thread| which == Copies::Likely && are_pins_counted(**thread, connection));
+    let mut found = Vec::from_iter(counted.into_iter().flat_map(unseen));
+    if !found.is_empty() && is_nothing_pinned() {
         found.clear();
     }
+    found.extend(uncounted.into_iter().flat_map(unseen));
     found.extend(threads.filter_map(|thread| pinned_by_call(thread, connection)).flatten());
     found.extend(mappers.iter().filter_map(|thread| pinned_by_rings(*thread, connection)).flatten());
     found
@@ -33,16 +36,27 @@ pub fn copies_under_way(connection: Connection, mappers: &[u32], which: Copies) 
 /// Where reads by the program of `thread` may be going, of which only the source or only the buffer can be seen. Nothing
 /// shows what AIO has been given, what a ring's entries were before, or the call of a thread that is running.
 fn pinned_unseen(thread: u32, connection: Connection, which: Copies) -> Vec<FileBytes> {
-    let is_source = |fd| reads_directly(thread, fd as i32) && !is_on(connection, thread, fd as i32);
     let in_rings = in_rings(thread).unwrap_or_default();
     let is_asynchronous =
         || in_rings.has_hidden || !in_rings.all.is_empty() || maps(thread).contains(AIO_NAME);
-    if numbers_in(&format!("/proc/{thread}/fd")).any(is_source)
-        && (which == Copies::Possible || is_asynchronous())
+    if direct_sources(thread, connection).next().is_some() && (which == Copies::Possible || is_asynchronous())
     {
         return mapped_at(std::slice::from_ref(&(0..u64::MAX)), thread, connection);
     }
     targets_of(in_rings, |fd| fd.is_none(), thread, connection)
+}
+
+/// The descriptors through which `thread` can read directly from another file system.
+fn direct_sources(thread: u32, connection: Connection) -> impl Iterator<Item = i32> {
+    let all = Vec::from_iter(numbers_in(&format!("/proc/{thread}/fd"))).into_iter().map(|fd| fd as i32);
+    all.filter(move |fd| reads_directly(thread, *fd) && !is_on(connection, thread, *fd))
+}
+
+/// Only reads from a block device are sure to show in the machine's counts. NFS and CephFS take plain references to pages.
+fn are_pins_counted(thread: u32, connection: Connection) -> bool {
+    let is_device = |it: &Statx| FileType::from_raw_mode(it.stx_mode.into()) == FileType::BlockDevice;
+    direct_sources(thread, connection)
+        .all(|fd| attributes_of(thread, fd).is_some_and(|it| it.stx_dev_major != 0 || is_device(&it)))
 }
 
 /// Each processor keeps a part of the two counts. So they are gathered, and prove something only if they then stand still.
@@ -128,6 +142,39 @@ fn reads_directly(thread: u32, fd: i32) -> bool {
 }
 
 fn is_on(connection: Connection, thread: u32, fd: i32) -> bool {
-    statx(CWD, format!("/proc/{thread}/fd/{fd}"), AtFlags::STATX_DONT_SYNC, StatxFlags::empty())
-        .is_ok_and(|it| Connection::of(&it) == connection)
+    attributes_of(thread, fd).is_some_and(|it| Connection::of(&it) == connection)
+}
+
+fn attributes_of(thread: u32, fd: i32) -> Option<Statx> {
+    statx(CWD, format!("/proc/{thread}/fd/{fd}"), AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::fs::{MemfdFlags, OFlags, fcntl_setfl, ftruncate, memfd_create};
+    use rustix::mm::{MapFlags, ProtFlags, mmap};
+
+    use super::*;
+
+    /// A pipe stands in for NFS: it takes `O_DIRECT`, and lies on no block device.
+    #[test]
+    #[allow(unsafe_code)]
+    fn the_counts_of_pins_clear_no_program_that_may_be_reading_from_a_network() {
+        let (target, (source, _inlet)) =
+            (memfd_create("target", MemfdFlags::CLOEXEC).unwrap(), std::io::pipe().unwrap());
+        ftruncate(&target, 1).unwrap();
+        // SAFETY: the kernel chooses the address, and writes one number.
+        unsafe {
+            mmap(std::ptr::null_mut(), 1, ProtFlags::WRITE, MapFlags::SHARED, &target, 0).unwrap();
+            assert_eq!(libc::syscall(libc::SYS_io_setup, 1, &mut 0u64), 0);
+        }
+        let seen = statx(&target, c"", AtFlags::EMPTY_PATH, StatxFlags::INO).unwrap();
+        let is_aimed_at = || {
+            let found = copies_under_way(Connection::of(&seen), &[std::process::id()], Copies::Likely);
+            found.iter().any(|it| it.0 == seen.stx_ino)
+        };
+        assert!(!is_aimed_at());
+        fcntl_setfl(&source, OFlags::DIRECT).unwrap();
+        assert!(is_aimed_at());
+    }
 }

@@ -7,8 +7,8 @@ use super::procfs::{numbers_in, read};
 use super::syscall::{Memory, maps, parse_registers, shared_mapping};
 use crate::mountpoint::Connection;
 
-/// `futex` and `futex_time64`, on i386 and on Arm.
-const CALLS_OF_32_BITS: [libc::c_long; 2] = [240, 422];
+/// `restart_syscall`, `futex` and `futex_time64`, on i386 and on Arm.
+const CALLS_OF_32_BITS: [libc::c_long; 3] = [0, 240, 422];
 
 /// From Linux 6.7.
 const SYS_FUTEX_WAIT: libc::c_long = 455;
@@ -39,7 +39,8 @@ fn awaited_by(thread: u32) -> Option<Vec<u64>> {
         parse_registers(str::from_utf8(&read(thread, "syscall")?).ok()?)?;
     let if_shared = |address, flags: u64| (flags & libc::FUTEX_PRIVATE_FLAG as u64 == 0).then_some(address);
     let flags = match number {
-        libc::SYS_futex => second,
+        // After a stop, a timed wait goes on with its old arguments. So may a sleep, but a needless wake-up does no harm.
+        libc::SYS_futex | libc::SYS_restart_syscall => second,
         SYS_FUTEX_WAIT => fourth,
         libc::SYS_futex_waitv => {
             let vector = Memory::of(thread).read(address, second.min(VECTOR_MAX) as usize * ENTRY_BYTES)?;

@@ -5,6 +5,7 @@ pub mod copiers;
 pub mod descriptors;
 pub mod dialects;
 pub mod futexes;
+pub mod groups;
 pub mod holders;
 mod kept;
 pub mod priority;

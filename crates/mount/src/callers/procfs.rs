@@ -1,6 +1,6 @@
 //! What is read from `/proc`: a caller's credentials, whether it has run since its reply, and whether it is dying.
 //!
-//! Any user may read these of its own processes. A request names its sender by a thread id in our PID namespace, or by 0 if the sender
+//! A request names its sender by a thread id in our PID namespace, or by 0 if the sender
 //! is outside it.
 
 use std::ffi::CStr;
@@ -14,7 +14,7 @@ use allmend_env::{Instant, now, sleep, timeout};
 use allmend_fuse::{Credentials, Sight, WAIT_FOR_UNSEEN};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
-use rustix::process::{Pid, geteuid, test_kill_process};
+use rustix::process::{Pid, test_kill_process};
 
 use crate::callers::kept::Kept;
 use crate::mountpoint::propagates;
@@ -29,7 +29,6 @@ const KILLED_POLL: Duration = Duration::from_millis(200);
 
 /// A `/proc` that shows our callers.
 pub struct Procfs {
-    own_uid: u32,
     own_uid_map: Vec<u8>,
 }
 
@@ -56,12 +55,7 @@ impl Procfs {
 
     /// For a mount that has passed [`Procfs::open`], and that may not be asked anything.
     pub fn open_again() -> Self {
-        Self { own_uid: geteuid().as_raw(), own_uid_map: read("self", "uid_map").unwrap_or_default() }
-    }
-
-    /// See [`Callers::serves`](allmend_fuse::Callers::serves).
-    pub fn serves(&self, thread: u32, uid: u32) -> bool {
-        thread != 0 || uid == self.own_uid
+        Self { own_uid_map: read("self", "uid_map").unwrap_or_default() }
     }
 
     /// See [`Callers::credentials`](allmend_fuse::Callers::credentials).
@@ -95,20 +89,6 @@ fn parse_status(status: &[u8], uid: u32, gid: u32) -> Option<Credentials> {
         _ => 0,
     };
     Some(Credentials { groups: numbers(status, "Groups:")?, capabilities, mapped_ids: None })
-}
-
-/// The user and the group by which a thread's calls on files are checked.
-pub fn ids_in(status: &[u8]) -> Option<(u32, u32)> {
-    Some((*numbers(status, "Uid:")?.last()?, *numbers(status, "Gid:")?.last()?))
-}
-
-/// See [`Callers::keeps_set_id`](allmend_fuse::Callers::keeps_set_id).
-pub fn keeps_set_id(thread: u32, group: Option<u32>) -> Option<bool> {
-    let status = read(thread, "status")?;
-    let (uid, gid) = ids_in(&status)?;
-    let own = parse_status(&status, uid, gid)?;
-    let is_capable = own.capabilities & rustix::thread::CapabilitySet::FSETID.bits() != 0;
-    Some(is_capable || group.is_some_and(|group| group == gid || own.groups.contains(&group)))
 }
 
 /// The ids outside that a `uid_map` or a `gid_map` covers.

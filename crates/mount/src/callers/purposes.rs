@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use allmend_fuse::{Purpose, climbs, ending};
 
 use crate::callers::dialects::{FOREIGN, OTHER};
-use crate::callers::syscall::{Memory, registers};
+use crate::callers::syscall::{Memory, registers, registers_of_waiter};
 
 /// No page is smaller.
 const PIECE_BYTES: u64 = 4096;
@@ -76,7 +76,7 @@ fn rename([from, to]: [Option<Vec<u8>>; 2], flags: u32) -> Purpose {
 
 /// See [`Callers::is_changing_owner`](allmend_fuse::Callers::is_changing_owner).
 pub fn is_changing_owner(thread: u32) -> bool {
-    match registers(thread) {
+    match registers_of_waiter(thread) {
         Some((libc::SYS_fchown | libc::SYS_fchownat, _)) => true,
         #[cfg(target_arch = "x86_64")]
         Some((libc::SYS_chown | libc::SYS_lchown, _)) => true,

@@ -1,7 +1,7 @@
 //! What `/proc` shows of a caller's system call, where its request leaves out something that matters.
 //!
-//! The thread is asleep in that call until we answer. To read which it is takes the right to trace it, which root has,
-//! and an ordinary user may lack even for his own processes. Each of these blocks, as `procfs::state` does.
+//! The thread is asleep in that call until we answer. To read which it is takes the right to trace it.
+//! Each of these blocks, as `procfs::state` does.
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -16,7 +16,7 @@ use crate::callers::procfs::read;
 use crate::callers::submissions::{self, Operation, Submission, Submissions};
 use allmend_fuse::{Buffer, MappedPart};
 
-use crate::mountpoint::{Connection, MountTable};
+use crate::mountpoint::Connection;
 
 /// A thread that has sent its request may not have gone to sleep yet. One that has had this many ticks of a processor
 /// since, which is a second, is not waiting for the reply.
@@ -62,15 +62,6 @@ pub(super) fn bare_registers(thread: u32) -> Option<Option<Call>> {
 pub(super) fn registers_at_once(thread: u32) -> Option<Call> {
     let (call, place) = parse_registers(str::from_utf8(CALLS.read(thread, &mut [0; 256])?).ok()?)?;
     dialects::is_plainly_native(call, place).then_some(call)
-}
-
-/// See [`Callers::is_in_queued_try`](allmend_fuse::Callers::is_in_queued_try). Without its stack, only a plain read is ruled out.
-pub fn is_in_queued_try(thread: u32) -> bool {
-    let call = registers_of_waiter(thread);
-    match stack(thread) {
-        Some(it) => it.contains("io_issue_sqe") && !it.contains("io_submit_sqes") && !it.contains("io_wq_"),
-        None => call.is_none_or(|call| !READS.contains(&call.0) && call.0 != libc::SYS_io_submit),
-    }
 }
 
 /// [`registers`], for a thread that is waiting for our reply. It must go to sleep, however long it is kept from a processor, so
@@ -194,25 +185,15 @@ pub(crate) fn maps(thread: u32) -> String {
 /// How a context of AIO ends its line. That is the only path which [`maps`] keeps.
 pub(super) const AIO_NAME: &str = " /[aio] (deleted)";
 
-/// See [`Callers::buffer_of`](allmend_fuse::Callers::buffer_of). `file_below` finds the file of ours that an overlay's path stands for.
+/// See [`Callers::buffer_of`](allmend_fuse::Callers::buffer_of).
 pub fn buffer_of(
     thread: u32,
     connection: Connection,
     ino: u64,
     bytes: Range<u64>,
     may_repeat: bool,
-    file_below: impl Fn(&str) -> Option<u64>,
 ) -> Buffer {
-    let mounts = std::cell::LazyCell::new(|| MountTable::of(thread).unwrap_or_default());
-    let if_ours = |(device, mapping): (Connection, Mapping)| {
-        if device == connection {
-            return Some(mapping);
-        }
-        mounts.iter().find(|mount| mount.is_overlay() && mount.is_of(device))?;
-        let Range { start, end } = mapping.addresses;
-        Some(Mapping { ino: file_below(&format!("/proc/{thread}/map_files/{start:x}-{end:x}"))?, ..mapping })
-    };
-    let mappings: Vec<_> = maps(thread).lines().filter_map(any_shared_mapping).filter_map(if_ours).collect();
+    let mappings = Vec::from_iter(maps(thread).lines().filter_map(|line| shared_mapping(line, connection)));
     if mappings.is_empty() {
         return Buffer::Elsewhere;
     }
@@ -246,9 +227,7 @@ pub fn buffer_of(
     // The descriptor's position moves only when the whole call ends.
     let has_offset = !matches!(number, libc::SYS_read | libc::SYS_readv) && offset != u64::MAX;
     let start = if has_offset { Some(offset) } else { field("pos:") };
-    let is_source = field("ino:") == Some(ino)
-        || field("mnt_id:").and_then(|id| mounts.with_id(id)).is_some_and(|mount| mount.is_overlay())
-            && file_below(&format!("/proc/{thread}/fd/{}", fd as i32)) == Some(ino);
+    let is_source = field("ino:") == Some(ino);
     match start.filter(|start| *start <= bytes.start && is_source) {
         Some(start) => Buffer::Mapped(parts(&segments, &mappings, bytes.start - start..bytes.end - start)),
         // It has come through a file system that lies on ours.
@@ -378,6 +357,12 @@ pub(crate) struct Descriptors(u32, HashMap<i32, String>);
 impl Descriptors {
     pub fn of(thread: u32) -> Self {
         Self(thread, HashMap::new())
+    }
+
+    /// The numbers of them all.
+    pub fn list(&self) -> Vec<i32> {
+        let entries = std::fs::read_dir(format!("/proc/{}/fd", self.0)).into_iter().flatten().flatten();
+        entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect()
     }
 
     /// A number from the descriptor's `fdinfo`.

@@ -20,7 +20,8 @@ use crate::threads::spawn_blocking;
 pub fn write_call(write: &Write, needs_place: bool, connection: Connection) -> WriteCall {
     let call = if write.is_answered { registers(write.thread) } else { registers_of_waiter(write.thread) };
     let memory = Memory::of(write.thread);
-    let placed = WriteCall::at;
+    // None of these is written ahead, so none leaves its descriptor's next request in doubt.
+    let placed = |place| WriteCall { may_go_on: false, ..WriteCall::at(place) };
     let (segments, flags) = match call {
         Some((libc::SYS_write | libc::SYS_pwrite64, [_, address, count, ..])) => {
             (memory.buffer(false, address, count), 0)
@@ -35,12 +36,18 @@ pub fn write_call(write: &Write, needs_place: bool, connection: Connection) -> W
             return placed(place_by(write, 0));
         }
         Some((FOREIGN, _)) if !write.is_appender => return placed(Place::Doubtful),
-        _ if !needs_place => return placed(Place::Unknown),
+        _ if write.is_answered => return WriteCall::at(Place::Unknown),
         _ => {
-            return placed(match submissions(write.thread, call, &memory) {
-                Some(seen) => place_among(write, &seen, &memory),
-                None => Place::Unknown,
-            });
+            let Some(seen) = submissions(write.thread, call, &memory) else {
+                return WriteCall::at(Place::Unknown);
+            };
+            let entries = writes_among(write, &seen);
+            let place = if needs_place {
+                place_among(write, &entries, seen.has_hidden, &memory)
+            } else {
+                Place::Unknown
+            };
+            return WriteCall { is_scattered: is_scattered_among(write, &entries, &memory), ..placed(place) };
         }
     };
     let is_short = total(&segments) <= TRANSFER_BYTES_MAX as u64;
@@ -50,7 +57,7 @@ pub fn write_call(write: &Write, needs_place: bool, connection: Connection) -> W
     let length = if is_first { total(&segments).min(room_for(write)) } else { 0 };
     let bytes_to_come = length.saturating_sub(write.data.len() as u64);
     let is_wanted =
-        bytes_to_come > 0 && !write.is_answered && is_private(write.thread, &segments, connection);
+        bytes_to_come > 0 && !write.is_answered && can_be_fetched(write.thread, &segments, connection);
     let mut whole =
         is_wanted.then(|| memory.gather(&segments)).flatten().filter(|it| it.starts_with(&write.data));
     whole.iter_mut().for_each(|it| it.truncate(length as usize));
@@ -58,6 +65,8 @@ pub fn write_call(write: &Write, needs_place: bool, connection: Connection) -> W
         place: place_by(write, flags),
         bytes_to_come,
         whole: whole.map(Into::into),
+        is_scattered: is_scattered(&segments, write.cut_at_pages)
+            && room_for(write) > write.data.len() as u64,
         may_go_on: segments.is_empty() || before_last.contains(&write.data.len()),
         serial: before_last.first().and_then(|_| Some((write.thread, writes_finished(write.thread)?))),
     }
@@ -68,19 +77,33 @@ fn writes_finished(thread: u32) -> Option<u64> {
     counts.lines().find_map(|line| line.strip_prefix("syscw:")?.trim().parse().ok())
 }
 
-/// Whether these `segments` lie in no shared mapping, and in none of a file of the mount with this `connection`.
-fn is_private(thread: u32, segments: &[Range<u64>], connection: Connection) -> bool {
+/// See [`WriteCall::is_scattered`].
+fn is_scattered(segments: &[Range<u64>], pages: Option<u16>) -> bool {
+    total(segments) <= TRANSFER_BYTES_MAX as u64
+        && matches!(request_lengths(segments, pages)[..], [first, _, ..]
+            if first < TRANSFER_BYTES_MAX / 2 || pages.is_some_and(|it| segments.len() > it.into()))
+}
+
+/// Whether a scattered one of these `entries` begins with a request like `write`, and none is all of it.
+fn is_scattered_among(write: &Write, entries: &[&Submission], memory: &Memory) -> bool {
+    let (buffers, length) = (Vec::from_iter(entries.iter().map(|it| it.segments(memory))), write.data.len());
+    buffers.iter().any(|it| {
+        is_scattered(it, write.cut_at_pages) && request_lengths(it, write.cut_at_pages)[0] == length
+    }) && buffers.iter().all(|it| total(it) != length as u64)
+}
+
+/// Whether these `segments` lie in no mapping of the mount with this `connection`, for which the node would wait for itself.
+fn can_be_fetched(thread: u32, segments: &[Range<u64>], connection: Connection) -> bool {
     let our_device = format!("{:02x}:{:02x}", connection.major, connection.minor);
-    let shared = |line: &str| {
+    let ours = |line: &str| {
         let mut fields = line.split_ascii_whitespace();
-        let ((start, end), rights, device) =
-            (fields.next()?.split_once('-')?, fields.next()?, fields.nth(1)?);
-        (rights.ends_with('s') || device == our_device).then_some(hex(start)?..hex(end)?)
+        let ((start, end), device) = (fields.next()?.split_once('-')?, fields.nth(2)?);
+        (device == our_device).then_some(hex(start)?..hex(end)?)
     };
     let (maps, is_used) = (maps(thread), |it: Range<u64>| {
         segments.iter().any(|part| part.start.max(it.start) < part.end.min(it.end))
     });
-    !maps.is_empty() && !maps.lines().filter_map(shared).any(is_used)
+    !maps.is_empty() && !maps.lines().filter_map(ours).any(is_used)
 }
 
 fn place_by(write: &Write, flags: u32) -> Place {
@@ -92,15 +115,19 @@ fn place_by(write: &Write, flags: u32) -> Place {
     }
 }
 
-/// A write is moved to the end only if an append has its very bytes, and nothing else that could be it has.
-fn place_among(write: &Write, seen: &Submissions, memory: &Memory) -> Place {
+/// Those that may be writes to the file of `write`.
+fn writes_among<'a>(write: &Write, seen: &'a Submissions) -> Vec<&'a Submission> {
     let mut descriptors = Descriptors::of(write.thread);
-    let (appends, mut plain): (Vec<_>, Vec<_>) = seen
-        .all
-        .iter()
-        .filter(|it| it.operation == Operation::Write)
+    let writes = seen.all.iter().filter(|it| it.operation == Operation::Write);
+    writes
         .filter(|it| it.fd.and_then(|fd| descriptors.field(fd, "ino:")).is_none_or(|ino| ino == write.ino))
-        .partition(|it| place_by(write, it.flags) == Place::End);
+        .collect()
+}
+
+/// A write is moved to the end only if an append has its very bytes, and nothing else that could be it has.
+fn place_among(write: &Write, entries: &[&Submission], has_hidden: bool, memory: &Memory) -> Place {
+    let (appends, mut plain): (Vec<_>, Vec<_>) =
+        entries.iter().copied().partition(|it| place_by(write, it.flags) == Place::End);
     let is_long = |it: &Submission| request_lengths(&it.segments(memory), write.cut_at_pages).len() > 1;
     let reaches = |it: &Submission, start| {
         write.offset.checked_sub(start).is_some_and(|skipped| skipped < total(&it.segments(memory)))
@@ -116,7 +143,7 @@ fn place_among(write: &Write, seen: &Submissions, memory: &Memory) -> Place {
             && memory.gather(&segments).is_some_and(|it| it == write.data)
             || is_long(it)
     };
-    let has_no_append = appends.is_empty() && !seen.has_hidden;
+    let has_no_append = appends.is_empty() && !has_hidden;
     match (appends.iter().any(fits), plain.iter().any(|it| has_no_append || fits(it))) {
         (true, false) => Place::End,
         (false, true) => Place::Offset,
@@ -169,34 +196,56 @@ fn is_in_a_ring(thread: u32, call: Option<Call>) -> bool {
     call.map_or_else(|| is_ring_worker(thread) || is_worker(thread), |it| it.0 == libc::SYS_io_uring_enter)
 }
 
-/// See [`Callers::goes_by_position`](allmend_fuse::Callers::goes_by_position). An entry without an offset must fit the request,
-/// and none that has an offset may.
-pub fn goes_by_position(transfer: Transfer) -> bool {
-    let Transfer { thread, ino, offset, length, is_write, is_after_ring, cut_at_pages } = transfer;
+/// See [`Callers::goes_by_position`](allmend_fuse::Callers::goes_by_position). A ring's request does not if an entry has
+/// its offset and none lacks one, or if no descriptor of the file is at that offset. It does if only one without an offset fits.
+pub fn goes_by_position(transfer: Transfer) -> Option<bool> {
+    let Transfer { thread, ino, offset, is_write, is_append, is_in_doubt } = transfer;
     let (call, memory) = (registers_of_waiter(thread), Memory::of(thread));
-    if let Some(
-        (libc::SYS_read | libc::SYS_readv | libc::SYS_write | libc::SYS_writev, _)
-        | (libc::SYS_preadv2 | libc::SYS_pwritev2, [_, _, _, u64::MAX, ..]),
-    ) = call
-    {
-        return is_after_ring;
+    if !is_in_a_ring(thread, call) {
+        return Some(is_in_doubt && !call.is_some_and(has_offset));
     }
-    let seen = is_in_a_ring(thread, call).then(|| submissions(thread, call, &memory)).flatten();
-    let Some(seen) = seen.filter(|seen| !seen.has_hidden) else { return false };
-    let operation = if is_write { Operation::Write } else { Operation::Read };
-    let mut descriptors = Descriptors::of(thread);
-    let fits = |entry: &&Submission| {
-        let fits_at = |segments: Vec<_>| match entry.offset {
-            Some(start) => offset.checked_sub(start).is_some_and(|before| before < total(&segments)),
-            None => request_lengths(&segments, cut_at_pages).first() == Some(&length),
-        };
-        entry.operation == operation
-            && fits_at(entry.segments(&memory))
-            && entry.fd.is_none_or(|fd| descriptors.field(fd, "ino:") == Some(ino))
+    let seen =
+        submissions(thread, call, &memory).unwrap_or(Submissions { has_hidden: true, ..Default::default() });
+    let (operation, mut descriptors) =
+        (if is_write { Operation::Write } else { Operation::Read }, Descriptors::of(thread));
+    let (at_position, at_offsets): (Vec<_>, Vec<_>) = seen
+        .all
+        .iter()
+        .filter(|it| {
+            it.operation == operation && it.fd.is_none_or(|fd| descriptors.field(fd, "ino:") == Some(ino))
+        })
+        .partition(|it| it.offset.is_none());
+    let begins_here = |it: &&Submission| it.offset == Some(offset);
+    if !seen.has_hidden && at_position.is_empty() && at_offsets.iter().any(begins_here) {
+        return Some(false);
+    }
+    // An append does not begin at the position.
+    if at_position.iter().any(|it| is_append || it.flags & libc::RWF_APPEND as u32 != 0) {
+        return None;
+    }
+    let all = descriptors.list().into_iter();
+    let positions = Vec::from_iter(all.filter_map(|fd| {
+        descriptors.field(fd, "ino:").filter(|it| *it == ino).and_then(|_| descriptors.field(fd, "pos:"))
+    }));
+    let covers = |it: &&Submission| {
+        it.offset
+            .and_then(|start| offset.checked_sub(start))
+            .is_some_and(|before| before < total(&it.segments(&memory)))
     };
-    let entries = Vec::from_iter(seen.all.iter().filter(fits));
-    !entries.is_empty()
-        && entries.iter().all(|it| it.offset.is_none() && it.flags & libc::RWF_APPEND as u32 == 0)
+    let is_covered = || at_offsets.iter().any(covers);
+    if positions.contains(&offset) {
+        return (!at_position.is_empty() && !is_covered()).then_some(true);
+    }
+    // The position of a registered file may show nowhere.
+    let may_be_unseen = at_position.iter().any(|it| it.fd.is_none()) || positions.is_empty() && !is_covered();
+    (!may_be_unseen).then_some(false)
+}
+
+fn has_offset((number, [_, _, _, offset, ..]): Call) -> bool {
+    use libc::{SYS_pread64, SYS_preadv, SYS_preadv2, SYS_pwrite64, SYS_pwritev, SYS_pwritev2};
+    let takes_one =
+        [SYS_pread64, SYS_preadv, SYS_preadv2, SYS_pwrite64, SYS_pwritev, SYS_pwritev2].contains(&number);
+    number == libc::SYS_io_submit || takes_one && offset != u64::MAX
 }
 
 /// See [`Callers::asks_to_truncate`](allmend_fuse::Callers::asks_to_truncate).

@@ -14,9 +14,10 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::{io, ptr};
 
 use allmend_env::Instant;
-use allmend_fuse::OPEN_MAX;
 use allmend_fuse::protocol::abi::NodeId;
+use allmend_fuse::{OPEN_MAX, User};
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// One for each descriptor. No kernel has more threads than that either (`PID_MAX_LIMIT`).
 const PLACES: usize = OPEN_MAX;
@@ -34,15 +35,15 @@ pub struct Board {
 pub enum List {
     Open,
     Sought,
-    /// The inodes that have pages, none of which can be dirty.
+    /// These three have the inodes with pages, by [`PageKind`](allmend_fuse::PageKind).
     Clean,
-    /// The other inodes that have pages.
     Writable,
-    /// Those whose ends are hidden until a successor comes.
-    Ends,
+    Pinned,
+    /// Those whose attributes have been given a timeout that may have yet to start.
+    Granted,
 }
 
-const LISTS: usize = 5;
+const LISTS: usize = 6;
 
 /// What the watchdog reads.
 pub struct Notices {
@@ -55,15 +56,38 @@ pub struct Notices {
     lists: [Places; LISTS],
     /// The thread of each seek.
     seekers: [AtomicU32; PLACES],
-    /// The low half of each size in [`List::Ends`].
-    sizes: [AtomicU32; PLACES],
-    has_hidden_ends: AtomicBool,
+    /// For each place of [`List::Open`].
+    users: [[AtomicU64; 3]; PLACES],
+    has_left: AtomicBool,
+    /// Whether the node or its watchdog has seen to the pages that the end of the connection has left.
+    pub has_evicted: AtomicBool,
 }
 
 struct Places {
     used: AtomicU64,
     /// Zero where a place is vacant.
     inodes: [AtomicU64; PLACES],
+}
+
+/// A [`User`] of an inode, in a form that can pass between processes.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct PostedUser {
+    pub inode: u64,
+    words: [u64; 3],
+}
+
+impl PostedUser {
+    pub fn user(&self) -> User {
+        let [ids, known_at, opened_at] = self.words;
+        User {
+            group: (ids >> 32) as u32,
+            thread: ids as u32,
+            is_alone: known_at & 1 != 0,
+            known_at: Instant::from_nanos(known_at >> 1),
+            opened_at: Instant::from_nanos(opened_at),
+        }
+    }
 }
 
 /// Keeps an inode in a list of the board.
@@ -108,10 +132,19 @@ impl Board {
             .inspect(|Posted(.., place)| self.notices.seekers[*place].store(thread, SeqCst))
     }
 
-    /// Says that the end of `inode` is at `size`, and may be hidden.
-    pub fn post_end(self: &Rc<Self>, inode: NodeId, size: u64) -> Option<Posted> {
-        self.post(List::Ends, inode)
-            .inspect(|Posted(.., place)| self.notices.sizes[*place].store(size as u32, SeqCst))
+    /// Says that `inode` is open, and that `user` has had the descriptor.
+    pub fn post_open(self: &Rc<Self>, inode: NodeId, user: User) -> Option<Posted> {
+        let ids = u64::from(user.group) << 32 | u64::from(user.thread);
+        let words =
+            [ids, user.known_at.as_nanos() << 1 | u64::from(user.is_alone), user.opened_at.as_nanos()];
+        self.post(List::Open, inode).inspect(|Posted(.., place)| {
+            self.notices.users[*place].iter().zip(words).for_each(|(word, value)| word.store(value, Relaxed));
+        })
+    }
+
+    /// Says that the node has hidden the ends of its open files before it gave up their locks.
+    pub fn note_leave(&self) {
+        self.notices.has_left.store(true, SeqCst);
     }
 
     /// `None` if the list is full.
@@ -162,18 +195,17 @@ impl Notices {
         Some(self.list(list).inodes[place as usize].load(SeqCst)).filter(|id| *id != 0).map(NodeId)
     }
 
-    pub fn low_half_of_size(&self, place: u64) -> u32 {
-        self.sizes[place as usize].load(SeqCst)
+    /// Who may have mapped which inode.
+    pub fn users(&self) -> impl Iterator<Item = PostedUser> {
+        let user = |place: u64| {
+            let words = self.users[place as usize].each_ref().map(|word| word.load(Relaxed));
+            Some(PostedUser { inode: self.inode_at(List::Open, place)?.0, words }).filter(|_| words[0] != 0)
+        };
+        (0..self.places_used(List::Open)).filter_map(user)
     }
 
-    /// Says that ends are about to be hidden, after which the node must not go on. False if it has a lease again.
-    pub fn begin_hiding(&self) -> bool {
-        self.has_hidden_ends.store(true, SeqCst);
-        self.lease_end() <= allmend_env::now()
-    }
-
-    pub fn has_hidden_ends(&self) -> bool {
-        self.has_hidden_ends.load(SeqCst)
+    pub fn has_left(&self) -> bool {
+        self.has_left.load(SeqCst)
     }
 
     pub fn has_seeks(&self) -> bool {

@@ -6,20 +6,17 @@ use std::ops::Range;
 use allmend_fuse::{Buffer, Callers, Check, Credentials, Place, Purpose, Sight, Transfer, Write, WriteCall};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
+use rustix::process::{Pid, test_kill_process, test_kill_process_group};
 
 use super::Device;
 use crate::callers::priority::LOAN;
-use crate::callers::{checks, procfs, purposes, syscall, writers};
+use crate::callers::{checks, groups, procfs, purposes, syscall, writers};
 use crate::threads::spawn_blocking;
 
 /// How long a look at a caller's memory may take. The guess that then stands is the one that loses no data.
 const LOOK_MAX: std::time::Duration = std::time::Duration::from_secs(2);
 
 impl Callers for Device {
-    fn serves(&self, thread: u32, uid: u32) -> bool {
-        self.procfs.serves(thread, uid)
-    }
-
     fn credentials(&self, thread: u32, uid: u32, gid: u32) -> Option<Credentials> {
         self.procfs.credentials(thread, uid, gid)
     }
@@ -78,21 +75,12 @@ impl Callers for Device {
         allmend_env::timeout(LOOK_MAX, look).map(|it| !matches!(it, Ok(Ok(false)))).boxed_local()
     }
 
-    fn goes_by_position(&self, transfer: Transfer) -> LocalBoxFuture<'static, bool> {
-        let Transfer { thread, is_after_ring, .. } = transfer;
+    fn goes_by_position(&self, transfer: Transfer) -> LocalBoxFuture<'static, Option<bool>> {
         let look = async move {
             allmend_env::failpoint("mount.position.before_look").await;
-            spawn_blocking(move || writers::goes_by_position(transfer)).await.ok()
+            spawn_blocking(move || writers::goes_by_position(transfer)).await.ok()?
         };
-        // In doubt it does, if a ring is known to be involved.
-        let guess = move || is_after_ring || procfs::is_ring_worker(thread);
-        allmend_env::timeout(LOOK_MAX, look)
-            .map(move |it| it.ok().flatten().unwrap_or_else(guess))
-            .boxed_local()
-    }
-
-    fn is_in_queued_try(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        spawn_blocking(move || syscall::is_in_queued_try(thread)).map(|it| it.unwrap_or(true)).boxed_local()
+        allmend_env::timeout(LOOK_MAX, look).map(|it| it.ok()?).boxed_local()
     }
 
     fn asks_to_truncate(&self, thread: u32, size: u64) -> LocalBoxFuture<'static, Option<bool>> {
@@ -169,14 +157,6 @@ impl Callers for Device {
         }
     }
 
-    fn own_ids(&self, thread: u32) -> Option<(u32, u32)> {
-        procfs::ids_in(&procfs::read(thread, "status")?)
-    }
-
-    fn keeps_set_id(&self, thread: u32, group: Option<u32>) -> bool {
-        procfs::keeps_set_id(thread, group) == Some(true)
-    }
-
     fn may_hold_former(&self, thread: u32, name: Vec<u8>) -> LocalBoxFuture<'static, bool> {
         spawn_blocking(move || syscall::may_hold_former(thread, &name))
             .map(|it| it.unwrap_or(true))
@@ -197,12 +177,6 @@ impl Callers for Device {
         spawn_blocking(move || checks::is_within(thread, start)).map(Result::unwrap_or_default).boxed_local()
     }
 
-    fn is_revalidating_overlay(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        spawn_blocking(move || checks::is_revalidating_overlay(thread))
-            .map(Result::unwrap_or_default)
-            .boxed_local()
-    }
-
     fn buffer_of(
         &self,
         thread: u32,
@@ -211,10 +185,7 @@ impl Callers for Device {
         may_repeat: bool,
     ) -> LocalBoxFuture<'static, Buffer> {
         let connection = self.connection;
-        let file_below = self.own_calls.prober();
-        let look = spawn_blocking(move || {
-            syscall::buffer_of(thread, connection, ino, bytes, may_repeat, file_below)
-        });
+        let look = spawn_blocking(move || syscall::buffer_of(thread, connection, ino, bytes, may_repeat));
         look.map(|buffer| buffer.unwrap_or(Buffer::MappedSomewhere)).boxed_local()
     }
 
@@ -244,6 +215,19 @@ impl Callers for Device {
 
     fn killed(&self, thread: u32, may_be_gone: bool) -> LocalBoxFuture<'static, ()> {
         procfs::killed(thread, may_be_gone).boxed_local()
+    }
+
+    fn group_of(&self, thread: u32) -> (u32, bool) {
+        (groups::group_of(thread), groups::is_first_thread(thread))
+    }
+
+    fn has_group_ended(&self, group: u32) -> bool {
+        Pid::from_raw(group as i32)
+            .is_some_and(|it| test_kill_process_group(it) == Err(rustix::io::Errno::SRCH))
+    }
+
+    fn has_ended(&self, thread: u32) -> bool {
+        Pid::from_raw(thread as i32).is_some_and(|it| test_kill_process(it) == Err(rustix::io::Errno::SRCH))
     }
 
     fn grace(&self) -> std::time::Duration {

@@ -1,4 +1,6 @@
 //! References to pages of the node's own mount. A `splice` from a file puts the cached page itself in a pipe.
+//!
+//! Some kernels copy the page if the descriptor bypasses the page cache (`fuse_splice_read`), so these are [`OPEN_FOR_PAGES`].
 
 #![allow(unsafe_code)]
 
@@ -7,19 +9,39 @@ use std::ops::Range;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::sync::{LazyLock, Mutex};
 
-use allmend_fuse::{HELD_PAGES_MAX, HeldPages};
+use allmend_fuse::{Features, HELD_PAGES_MAX, HeldPages, OPEN_FOR_PAGES};
 use rustix::buffer::spare_capacity;
 use rustix::fs::{Advice, Mode, OFlags};
 use rustix::io::Errno;
 use rustix::param::page_size;
 use rustix::pipe::{PipeFlags, SpliceFlags, fcntl_setpipe_size, pipe_with, splice, tee};
 
+use super::own_calls::reopen;
+
 /// A group of fanotify, for [`unheard`]. A node that may not have one has no read gate either.
 pub static GROUP: LazyLock<Option<OwnedFd>> =
-    LazyLock::new(|| crate::fanotify::new_group(libc::FAN_CLASS_NOTIF).ok());
+    LazyLock::new(|| crate::fanotify::new_group_opening(libc::FAN_CLASS_NOTIF, OPEN_FOR_PAGES).ok());
 
 /// The pipe through which the others are read. It is made before the first of them, so that no read lacks a descriptor.
 static VIEW: Mutex<Option<Pipe>> = Mutex::new(None);
+
+/// Tells the operator what a kernel with these `features` lets the node do about a copy into a dropped page.
+pub fn announce_lost_copies(features: &Features) {
+    const RISK: &str = "with --writable-mappings, bytes that are read into a shared mapping can be lost";
+    const ADVICE: &str = "have programs read into ordinary memory";
+    match (features.habits.splices_hold_pages, features.habits.drops_after_write_back) {
+        _ if !features.maps_direct_files => {}
+        (true, true) => {
+            tracing::info!("{RISK}; this kernel lets the node report that, and the next sync fails")
+        }
+        (true, false) => tracing::warn!(
+            "{RISK}; this kernel does not always let the node report that, since it drops a page while that is written back; {ADVICE}, or use Linux 6.16 or later"
+        ),
+        (false, _) => tracing::warn!(
+            "{RISK}; this kernel does not let the node report that, since `splice` gives it no page; {ADVICE}"
+        ),
+    }
+}
 
 pub struct Pipe {
     exit: OwnedFd,
@@ -42,21 +64,26 @@ impl Pipe {
 
     /// Takes these parts of `pages` from `file`, and gives the number of bytes of each. It uses no other descriptor of
     /// its thread but [`GROUP`].
-    pub fn take(&mut self, file: OwnedFd, pages: &[Range<u64>]) -> Option<Vec<usize>> {
-        let (path, how) =
-            (format!("/proc/self/fd/{}", self.entry.as_raw_fd()), OFlags::NONBLOCK | OFlags::CLOEXEC);
-        let entry = rustix::fs::open(path, how | OFlags::WRONLY, Mode::empty()).ok()?;
+    pub fn take(&mut self, file: &OwnedFd, pages: &[Range<u64>]) -> Option<Vec<usize>> {
+        let (entry, file) = (reopen(&self.entry, OFlags::WRONLY)?, reopen(file, OPEN_FOR_PAGES)?);
         let file = unheard(&file).unwrap_or(file);
         rustix::fs::fadvise(&file, 0, None, Advice::Random).ok()?;
+        // A `splice` has its pipe's lock while it waits for the node. To close a pipe takes that lock too, so a killed node
+        // could not exit if it had this one open on any other thread.
+        let own = Self::new(pages.len())?;
         let take = |page: &Range<u64>| {
             let (mut offset, length) = (page.start, (page.end - page.start) as usize);
-            match splice(&file, Some(&mut offset), &entry, None, length, SpliceFlags::NONBLOCK) {
+            match splice(&file, Some(&mut offset), &own.entry, None, length, SpliceFlags::NONBLOCK) {
                 // The page is absent, and the node fills none for a call of its own.
                 Err(Errno::ACCESS) => Some(0),
                 taken => taken.ok(),
             }
         };
         let lengths: Vec<_> = pages.iter().map(take).collect::<Option<_>>()?;
+        let bytes = lengths.iter().sum();
+        if splice(&own.exit, None, &entry, None, bytes, SpliceFlags::NONBLOCK) != Ok(bytes) {
+            return None;
+        }
         self.pages += lengths.iter().filter(|length| **length > 0).count();
         Some(lengths)
     }

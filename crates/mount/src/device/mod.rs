@@ -7,7 +7,9 @@
 pub mod board;
 mod callers;
 mod copies;
-mod held_pages;
+mod fills;
+pub mod habits;
+pub mod held_pages;
 pub mod notifier;
 mod order;
 pub mod own_calls;
@@ -42,7 +44,8 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use crate::callers::checks::Glances;
 use crate::callers::procfs::Procfs;
-use crate::device::board::Board;
+use crate::device::board::{Board, List};
+use crate::device::fills::Fills;
 use crate::device::notifier::Notifier;
 use crate::device::own_calls::OwnCalls;
 use crate::device::requests::Requests;
@@ -54,6 +57,7 @@ use crate::mountpoint::{Connection, Mountpoint};
 pub struct Device {
     fd: Arc<OwnedFd>,
     requests: Requests,
+    pub fills: Fills,
     timeouts: Timeouts,
     notifier: Notifier,
     procfs: Procfs,
@@ -76,6 +80,7 @@ impl Device {
         Ok(Self {
             requests: Requests::new(fd.clone())?,
             fd,
+            fills: Fills::default(),
             timeouts: Timeouts::new()?,
             notifier,
             procfs,
@@ -122,6 +127,17 @@ impl Device {
         self.requests.copies.get().inspect(|tables| tables.write_note(Note::Request(unique), &[]));
     }
 
+    /// False if the kernel takes no notification any more, as newer ones do not after `umount -f`.
+    pub async fn drop_pages_of_open_files(&self) -> bool {
+        let notices = self.board.notices();
+        let open =
+            (0..notices.places_used(List::Open)).filter_map(|place| notices.inode_at(List::Open, place));
+        self.notifier
+            .start_all(open.map(|inode| Notification::DropPages(inode, 0..u64::MAX)).collect())
+            .await;
+        self.expire_attributes(NodeId::ROOT)
+    }
+
     /// Whether all requests have come from one thread lately.
     pub fn has_one_caller(&self) -> bool {
         self.requests.has_one_caller()
@@ -136,6 +152,7 @@ impl Device {
         if let Ok((header, _)) = abi::InHeader::read_from_prefix(request) {
             self.board.note_request(header.unique & !allmend_fuse::RESENT);
         }
+        self.fills.note(request);
     }
 }
 
@@ -147,6 +164,7 @@ impl AsFd for Device {
 
 impl Kernel for Device {
     fn reply(&self, unique: u64, reply: Result<Reply, Errno>) {
+        self.fills.note_reply(unique);
         if let Ok(Reply::Pieces(pieces)) = reply {
             senders::send(&self.fd, &self.requests, unique, pieces);
             return self.drop_copy(unique);
@@ -185,7 +203,7 @@ impl Kernel for Device {
         self.own_calls.expire_names(inodes).boxed_local()
     }
 
-    fn review(&self, inodes: Vec<NodeId>) -> LocalBoxFuture<'static, Option<Vec<Option<Rights>>>> {
+    fn review(&self, inodes: Vec<NodeId>) -> LocalBoxFuture<'static, Option<allmend_fuse::Review>> {
         self.own_calls.review(inodes).boxed_local()
     }
 
@@ -201,16 +219,12 @@ impl Kernel for Device {
         events(&self.fd).contains(PollFlags::ERR)
     }
 
-    fn passes_on_syncs(&self) -> bool {
-        self.connection.major != 0
+    fn habits(&self) -> allmend_fuse::Habits {
+        habits::seen()
     }
 
     fn learn_generations(&self, of: allmend_fuse::Generations) {
         _ = self.own_calls.generations.set(of);
-    }
-
-    fn note_probe(&self, thread: u32, ino: u64) {
-        self.own_calls.note_probe(thread, ino);
     }
 
     fn times_requests_out(&self) -> bool {
@@ -225,8 +239,8 @@ impl Kernel for Device {
         self.own_calls.size_of(inode).boxed_local()
     }
 
-    fn rights_of(&self, inode: NodeId, is_open: bool) -> LocalBoxFuture<'static, Option<Rights>> {
-        self.own_calls.rights_of(inode, is_open).boxed_local()
+    fn rights_of(&self, inode: NodeId) -> LocalBoxFuture<'static, Option<Rights>> {
+        self.own_calls.rights_of(inode).boxed_local()
     }
 
     fn stat(&self, inode: NodeId) -> LocalBoxFuture<'static, u32> {
@@ -301,11 +315,16 @@ impl Kernel for Device {
     }
 
     fn walker(&self, names: Vec<Bytes>) -> LocalBoxFuture<'static, Option<Walker>> {
-        walker::start((self.path.clone(), self.connection), names).boxed_local()
+        walker::start((self.path.clone(), self.connection), walker::Errand::Walk(names)).boxed_local()
+    }
+
+    fn repeater(&self, paths: [Vec<Bytes>; 2], is_exchange: bool) -> LocalBoxFuture<'static, Option<Walker>> {
+        walker::start((self.path.clone(), self.connection), walker::Errand::Rename { paths, is_exchange })
+            .boxed_local()
     }
 
     fn request_pages_limit(&self) -> Option<u16> {
-        std::fs::read_to_string("/proc/sys/fs/fuse/max_pages_limit").ok()?.trim().parse().ok()
+        request_pages_limit()
     }
 
     fn page_bytes(&self) -> u64 {
@@ -329,6 +348,11 @@ pub(crate) fn expire_attributes(fd: BorrowedFd<'_>, inode: NodeId) -> bool {
     let body = InvalidateInodeOut { node: inode.0, offset: -1, len: 0 };
     let header = OutHeader::before(size_of_val(&body), abi::NOTIFY_INVALIDATE_INODE, 0);
     was_found(fd, write(fd, &[part(header.as_bytes()), part(body.as_bytes())]))
+}
+
+/// `fs.fuse.max_pages_limit`, if the kernel has that setting.
+pub(crate) fn request_pages_limit() -> Option<u16> {
+    std::fs::read_to_string("/proc/sys/fs/fuse/max_pages_limit").ok()?.trim().parse().ok()
 }
 
 /// Sends a notification, and waits for it. False if the kernel had nothing by that name.

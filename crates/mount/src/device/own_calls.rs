@@ -1,14 +1,12 @@
 //! Calls that the node makes on its own mount, from a [pool](crate::threads) of threads. `calls/dispatch/own.rs` answers them.
 //!
-//! Root reaches an inode by a file handle, which takes none of the kernel's locks. Anybody else looks for it among the
-//! descriptors of the callers that are waiting. Failing that he looks it up in the root directory, under a name that is too
-//! long for a real file, and so waits while a call has that directory locked.
+//! An inode is reached by its file handle, which takes none of the kernel's locks.
 //!
-//! The mount is held only during a call, or it could not be unmounted. If no path leads to it any more, root finds
+//! The mount is held only during a call, or it could not be unmounted. If no path leads to it any more, the node finds
 //! it among the files of those callers.
 //!
 //! The `syncfs` comes by the clock, and could be under way just as the last program has gone. So it is made on a
-//! [spare](crate::mountpoint::spare) mount, which is attached nowhere, and which `umount` does not count.
+//! *spare* mount, a clone which is attached nowhere, and which `umount` does not count.
 
 #![allow(unsafe_code)]
 
@@ -20,18 +18,18 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use allmend_fuse::protocol::abi::NodeId;
-use allmend_fuse::{Generations, Holding, OWN_NAME_BYTES, Rights};
+use allmend_fuse::{Generations, Holding, Rights};
 use futures::FutureExt;
 use futures::future::{self, LocalBoxFuture};
 use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom, Statx, StatxFlags};
 use rustix::io::Errno;
+use rustix::mount::{OpenTreeFlags, open_tree};
 
 use super::held_pages::{GROUP, Pipe};
 use super::waker;
 use crate::apart::{ClosedApart, apart};
 use crate::callers::descriptors::has_write_lease;
 use crate::callers::{futexes, holders};
-use crate::mountpoint::spare::clone_mount;
 use crate::mountpoint::{Connection, MountTable};
 use crate::threads::{OWN_CALLS, spawn_blocking};
 
@@ -42,9 +40,6 @@ const HANDLE_TYPE: u32 = 0x81;
 const READ_BYTES_MAX: usize = 1 << 30;
 
 const CALLERS_MAX: usize = 8;
-
-/// An overlay may lie on a file system that does not answer.
-const PROBE_MAX: std::time::Duration = std::time::Duration::from_secs(20);
 
 /// A node id and its generation.
 type FileHandle = (NodeId, u32);
@@ -69,8 +64,6 @@ struct State {
     threads: HashSet<u32>,
     /// Those of them that are in a `statx` that must send a request.
     stats: HashSet<u32>,
-    /// The file that each one's probe has come to.
-    probed: HashMap<u32, u64>,
     /// The last callers that have had to wait for a size, latest first.
     callers: VecDeque<u32>,
     /// The inodes that calls under way have reached. Another lookup would make the kernel discard the reply to those.
@@ -107,30 +100,6 @@ impl OwnCalls {
         callers.truncate(CALLERS_MAX);
     }
 
-    /// See [`Kernel::note_probe`](allmend_fuse::Kernel::note_probe).
-    pub fn note_probe(&self, thread: u32, ino: u64) {
-        self.shared.state().probed.insert(thread, ino);
-    }
-
-    /// A blocking way to find the number of our file that lies below an overlay's. Nothing in `/proc` shows that.
-    pub fn prober(&self) -> impl Fn(&str) -> Option<u64> + Send + use<> {
-        let shared = self.shared.clone();
-        move |path| {
-            let file = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
-            let (shared, (done, found)) = (shared.clone(), std::sync::mpsc::channel());
-            let probe = move || {
-                let (thread, _) = shared.call_apart(&file, |file| {
-                    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
-                    rustix::fs::getxattr(path, allmend_fuse::PROBE_ATTRIBUTE, &mut [0u8; 0]).ok().map(drop)
-                });
-                drop(file);
-                done.send(shared.state().probed.remove(&thread))
-            };
-            std::thread::Builder::new().spawn(probe).ok()?;
-            found.recv_timeout(PROBE_MAX).ok()?
-        }
-    }
-
     /// Starts a `statx` that sends no request. The result is the size, unless it has failed.
     pub fn size_of(&self, inode: NodeId) -> impl Future<Output = Option<u64>> + use<> {
         let inode = self.handle(inode);
@@ -140,19 +109,21 @@ impl OwnCalls {
     }
 
     /// See [`Kernel::rights_of`](allmend_fuse::Kernel::rights_of).
-    pub fn rights_of(&self, inode: NodeId, is_open: bool) -> impl Future<Output = Option<Rights>> + use<> {
+    pub fn rights_of(&self, inode: NodeId) -> impl Future<Output = Option<Rights>> + use<> {
         let inode = self.handle(inode);
-        let look = move |shared: &Shared| statx(&*shared.reach_by(inode, is_open)?, AtFlags::STATX_DONT_SYNC);
+        let look = move |shared: &Shared| statx(&*shared.reach(inode)?, AtFlags::STATX_DONT_SYNC);
         self.spawn(look).map(move |(_, seen)| seen.map(rights_in))
     }
 
     /// See [`Kernel::review`](allmend_fuse::Kernel::review).
-    pub fn review(&self, inodes: Vec<NodeId>) -> impl Future<Output = Option<Vec<Option<Rights>>>> + use<> {
+    pub fn review(&self, inodes: Vec<NodeId>) -> impl Future<Output = Option<allmend_fuse::Review>> + use<> {
         let inodes = Vec::from_iter(inodes.into_iter().map(|inode| self.handle(inode)));
         let review = move |shared: &Shared| {
             let place = open_to_read(&shared.any_file()?)?;
             let look = |inode| match open_handle(&place, inode) {
-                Ok(file) => Some(statx(&file, AtFlags::STATX_DONT_SYNC).map(rights_in)),
+                Ok(file) => {
+                    Some(statx(&file, AtFlags::STATX_DONT_SYNC).map(|it| (rights_in(it), it.stx_size)))
+                }
                 Err(Errno::STALE) => Some(None),
                 Err(_) => None,
             };
@@ -257,7 +228,7 @@ impl OwnCalls {
                 return None;
             }
             // The file and the pipe are opened anew through `/proc/self`, which shows the table of the process.
-            let take = |_: &OwnedFd| lengths.replace(pipe.take(open_to_read(&file)?, &parts)?).map(drop);
+            let take = |_: &OwnedFd| lengths.replace(pipe.take(&file, &parts)?).map(drop);
             shared.call_apart(GROUP.as_ref().unwrap_or(&file), take);
             Some((pipe, lengths?))
         };
@@ -350,27 +321,21 @@ impl Shared {
         (thread, outcome)
     }
 
-    fn reach(&self, inode: FileHandle) -> Option<Arc<OwnedFd>> {
-        self.reach_by(inode, true)
-    }
-
     /// For a call that can come by the clock, and so must not keep the mount busy if there is a spare.
-    fn reach_by_spare(&self, handle @ (inode, _): FileHandle) -> Option<Arc<OwnedFd>> {
+    fn reach_by_spare(&self, handle: FileHandle) -> Option<Arc<OwnedFd>> {
         let spare = self.state().spare.upgrade();
-        let file = spare.and_then(|root| by_handle(&root, handle).or_else(|| by_name(&root, inode)));
+        let file = spare.and_then(|root| by_handle(&root, handle));
         file.map(Arc::new).or_else(|| self.reach(handle))
     }
 
-    fn reach_by(&self, handle @ (inode, _): FileHandle, may_look_up: bool) -> Option<Arc<OwnedFd>> {
+    fn reach(&self, handle @ (inode, _): FileHandle) -> Option<Arc<OwnedFd>> {
         let known = self.state().reached.get(&inode.0).and_then(Weak::upgrade);
         known.or_else(|| {
             let root = self.any_file()?;
             if inode == NodeId::ROOT && inode_of(&root) == Some(inode) {
                 return Some(Arc::new(root));
             }
-            let looked_up = || may_look_up.then(|| by_name(&root, inode))?;
-            let file =
-                Arc::new(by_handle(&root, handle).or_else(|| self.open_in_caller(inode)).or_else(looked_up)?);
+            let file = Arc::new(by_handle(&root, handle)?);
             self.state().reached.insert(inode.0, Arc::downgrade(&file));
             Some(file)
         })
@@ -402,13 +367,6 @@ impl Shared {
             let callers = self.state().callers.clone();
             callers.into_iter().find_map(|it| self.root_seen_by(it))
         })
-    }
-
-    /// An ordinary user may not open what is in `map_files`.
-    fn open_in_caller(&self, inode: NodeId) -> Option<OwnedFd> {
-        self.files_of_callers("fd")
-            .chain(self.entered_by_callers())
-            .find(|file| inode_of(file) == Some(inode))
     }
 
     /// Their working directories, where those are on the mount.
@@ -445,13 +403,24 @@ fn statx(file: &OwnedFd, flags: AtFlags) -> Option<Statx> {
     rustix::fs::statx(file, c"", AtFlags::EMPTY_PATH | flags, StatxFlags::SIZE).ok()
 }
 
+/// Clones the mount that `root` is open on.
+fn clone_mount(root: &OwnedFd) -> Option<OwnedFd> {
+    let how =
+        OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC | OpenTreeFlags::AT_EMPTY_PATH;
+    open_tree(root, c"", how).ok()
+}
+
 fn rights_in(seen: Statx) -> Rights {
     Rights { mode: seen.stx_mode.into(), uid: seen.stx_uid, gid: seen.stx_gid }
 }
 
 fn open_to_read(place: &OwnedFd) -> Option<OwnedFd> {
+    reopen(place, OFlags::RDONLY)
+}
+
+pub(super) fn reopen(place: &OwnedFd, how: OFlags) -> Option<OwnedFd> {
     let path = format!("/proc/self/fd/{}", place.as_raw_fd());
-    rustix::fs::open(path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()
+    rustix::fs::open(path, how | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()
 }
 
 fn syncfs(root: &OwnedFd) -> Option<()> {
@@ -496,7 +465,7 @@ fn by_handle(root: &OwnedFd, inode: FileHandle) -> Option<OwnedFd> {
 }
 
 /// The same, for a `place` on the mount that is open to read. It allocates nothing.
-pub(super) fn open_handle(place: impl AsFd, (inode, generation): FileHandle) -> Result<OwnedFd, Errno> {
+pub fn open_handle(place: impl AsFd, (inode, generation): FileHandle) -> Result<OwnedFd, Errno> {
     let mut handle = [12, HANDLE_TYPE, (inode.0 >> 32) as u32, inode.0 as u32, generation];
     let (place, how) = (place.as_fd().as_raw_fd(), libc::O_PATH | libc::O_CLOEXEC);
     // SAFETY: `handle` is a whole `file_handle`, and outlives the call.
@@ -508,7 +477,7 @@ pub(super) fn open_handle(place: impl AsFd, (inode, generation): FileHandle) -> 
 }
 
 /// Anybody may ask for a file's handle.
-pub(super) fn inode_of(file: &OwnedFd) -> Option<NodeId> {
+pub fn inode_of(file: &OwnedFd) -> Option<NodeId> {
     let (mut handle, mut mount) = ([12u32, 0, 0, 0, 0], 0 as libc::c_int);
     // SAFETY: `handle` is a whole `file_handle`, and it and `mount` outlive the call.
     let outcome = unsafe {
@@ -516,9 +485,4 @@ pub(super) fn inode_of(file: &OwnedFd) -> Option<NodeId> {
         libc::syscall(libc::SYS_name_to_handle_at, fd, c"".as_ptr(), handle.as_mut_ptr(), &raw mut mount, how)
     };
     (outcome == 0).then(|| NodeId(u64::from(handle[2]) << 32 | u64::from(handle[3])))
-}
-
-fn by_name(root: &OwnedFd, inode: NodeId) -> Option<OwnedFd> {
-    let name = format!("{:0OWN_NAME_BYTES$}", inode.0);
-    rustix::fs::openat(root, name, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()
 }

@@ -24,10 +24,12 @@ use rustix::process::{Pid, WaitOptions, waitpid};
 use zerocopy::IntoBytes;
 
 use crate::device;
+use crate::device::habits::{self, Trials};
 use crate::device::own_calls::open_handle;
 use crate::mountpoint::{Kind, mount_nowhere};
 
-/// The version of FUSE in Linux 6.18, the first to tell a mount on a block device of `sync`.
+/// The version of FUSE in Linux 6.18, the first to tell a mount on a block device of `sync`. It only spares older
+/// kernels a loop device: the node counts on no `sync` until it has heard one.
 const MINOR_SYNCING_BLOCK_MOUNTS: u32 = 45;
 
 const FILE: NodeId = NodeId(2);
@@ -54,6 +56,28 @@ const HABITS: [&str; 5] = [
 /// Fails, with the reason, on a kernel that would give wrong answers or cannot meet the `terms`. It blocks for some milliseconds.
 /// Returns the kind of mount that root needs here, in order to hear of `sync`.
 pub fn probe(terms: Terms) -> io::Result<Kind> {
+    Ok(examine(terms)?.kind())
+}
+
+/// What the handshake of the scratch mount has settled.
+#[derive(Default)]
+pub struct Agreed {
+    pub features: u64,
+    /// The kernel's version of FUSE.
+    pub minor: u32,
+}
+
+impl Agreed {
+    pub fn kind(&self) -> Kind {
+        match self.minor >= MINOR_SYNCING_BLOCK_MOUNTS && self.features & abi::feature::HAS_SYNCFS == 0 {
+            true => Kind::Block,
+            false => Kind::Plain,
+        }
+    }
+}
+
+/// [`probe`], with all that was agreed.
+pub fn examine(terms: Terms) -> io::Result<Agreed> {
     let (device, root) = mount_nowhere()?;
     // SAFETY: the child makes only async-signal-safe calls and never returns.
     let child = match unsafe { libc::fork() } {
@@ -63,12 +87,16 @@ pub fn probe(terms: Terms) -> io::Result<Kind> {
     };
     // The mount now ends with the child.
     drop(root);
-    let served = serve(&device, terms);
+    let mut trials = Trials::default();
+    let served = serve(&device, terms, &mut trials);
     drop(device);
     let status = rustix::io::retry_on_intr(|| waitpid(child, WaitOptions::empty()))?;
-    let kind = served?;
+    let agreed = served?;
     match status.and_then(|(_, status)| status.exit_status()) {
-        Some(0) => Ok(kind),
+        _ if trials.have_begun => {
+            trials.finish();
+            Ok(agreed)
+        }
         step => {
             let habit = step.and_then(|step| HABITS.get(step as usize - 1)).unwrap_or(&HABITS[0]);
             Err(io::Error::other(format!(
@@ -104,34 +132,37 @@ fn try_habits(root: BorrowedFd<'_>) -> Result<i32, Errno> {
         sizes()?.1 == 2,
         read(&cached)? == *b"c\0",
     ];
-    // A kernel without this habit, or a user without the right, is only slower.
+    // A kernel without this habit is only slower.
     let find = || openat(root, c"kept", OFlags::PATH, Mode::empty());
     let _held = (find()?, find()?);
     if open_handle(&cached, (KEPT, 0)).is_ok() {
         find()?;
     }
-    Ok(habits.iter().position(|is_there| !is_there).map_or(0, |index| index as i32 + 2))
+    if let Some(index) = habits.iter().position(|is_there| !is_there) {
+        return Ok(index as i32 + 2);
+    }
+    habits::try_all(root);
+    Ok(0)
 }
 
 /// Answers the child until its mount has gone.
-fn serve(device: &OwnedFd, terms: Terms) -> io::Result<Kind> {
-    let mut kind = Kind::Plain;
+fn serve(device: &OwnedFd, terms: Terms, trials: &mut Trials) -> io::Result<Agreed> {
+    let mut agreed = Agreed::default();
     let attr = |size| Attr { ino: FILE.0, size, mode: libc::S_IFREG | 0o666, nlink: 1, ..Default::default() };
     let (mut buffer, mut getattrs, mut finds) = (vec![0; REQUEST_BYTES_MAX], 0, 0);
     loop {
         let mut request = match rustix::io::retry_on_intr(|| rustix::io::read(device, &mut buffer)) {
             Ok(len) => Request::parse(&buffer[..len]).ok_or(Errno::PROTO)?,
-            Err(Errno::NODEV | Errno::CONNABORTED) => return Ok(kind),
+            Err(Errno::NODEV | Errno::CONNABORTED) => return Ok(agreed),
             Err(errno) => return Err(errno.into()),
         };
         let reply = match request.opcode() {
+            _ if trials.take(device, &request) => continue,
             Some(Opcode::Init) => {
                 let (mut answer, features, minor) = agree(&mut request, terms, 1)?;
-                if minor >= MINOR_SYNCING_BLOCK_MOUNTS && features & abi::feature::HAS_SYNCFS == 0 {
-                    kind = Kind::Block;
-                }
-                // Checks of rights would add to the requests that are counted here.
-                answer.flags &= !(abi::feature::POSIX_ACL as u32);
+                agreed = Agreed { features, minor };
+                // Checks of rights and of timeouts would add to the requests that are counted here.
+                answer.flags &= !((abi::feature::POSIX_ACL | abi::feature::AUTO_INVAL_DATA) as u32);
                 Ok(Reply::Data(answer.as_bytes().to_vec().into()))
             }
             Some(Opcode::Lookup) if request.take_name()? == b"kept"[..] => {

@@ -27,7 +27,7 @@ pub fn run(file: OwnedFd, offsets: &[u64]) -> Option<()> {
     waker.process_group(0).status().ok()?.success().then_some(())
 }
 
-/// Does that work and gives the exit code, if this process was started for it. Every program that mounts must begin with this.
+/// Does that work and gives the exit code, if this process was started for it.
 pub fn main_of_waker() -> Option<ExitCode> {
     let mut arguments = std::env::args_os();
     arguments.next().filter(|name| name == NAME)?;

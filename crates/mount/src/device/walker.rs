@@ -1,17 +1,18 @@
-//! A walk of the node's own along a path of its mount, on a thread of its own.
+//! A walk or a rename of the node's own on its mount, on a thread of its own.
 
 #![allow(unsafe_code)]
 
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
-use allmend_fuse::{Walk, Walker};
+use allmend_fuse::{REPEATER_GROUP, Walk, Walker};
 use bytes::Bytes;
 use futures::FutureExt;
-use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
+use rustix::fs::{Gid, Mode, OFlags, RenameFlags, ResolveFlags, openat2, renameat_with};
 use rustix::io::Errno;
-use rustix::mount::{OpenTreeFlags, open_tree};
+use rustix::mount::{MountAttrFlags, OpenTreeFlags, open_tree};
+use rustix::process::{dumpable_behavior, set_dumpable_behavior};
 use tokio::sync::oneshot;
 
 use crate::apart::apart;
@@ -23,9 +24,15 @@ const COPY: OpenTreeFlags = OpenTreeFlags::OPEN_TREE_CLONE
     .union(OpenTreeFlags::OPEN_TREE_CLOEXEC)
     .union(OpenTreeFlags::AT_EMPTY_PATH);
 
-/// See [`Kernel::walker`](allmend_fuse::Kernel::walker).
+pub enum Errand {
+    /// See [`Kernel::walker`](allmend_fuse::Kernel::walker).
+    Walk(Vec<Bytes>),
+    /// See [`Kernel::repeater`](allmend_fuse::Kernel::repeater).
+    Rename { paths: [Vec<Bytes>; 2], is_exchange: bool },
+}
+
 #[allmend_env::boxed]
-pub async fn start((mount, connection): (PathBuf, Connection), names: Vec<Bytes>) -> Option<Walker> {
+pub async fn start((mount, connection): (PathBuf, Connection), errand: Errand) -> Option<Walker> {
     let ((introduce, introduced), (go, told_to_go), (end, ended)) =
         (oneshot::channel(), mpsc::channel(), oneshot::channel());
     let prepare = move || {
@@ -34,7 +41,7 @@ pub async fn start((mount, connection): (PathBuf, Connection), names: Vec<Bytes>
     };
     let work = move || {
         // SAFETY: a walk opens all that it uses.
-        let walk = unsafe { apart(None, prepare, || walk(&mount, connection, &names)) };
+        let walk = unsafe { apart(None, prepare, || run(&mount, connection, &errand)) };
         _ = end.send(walk.unwrap_or(Walk::Impossible));
     };
     std::thread::Builder::new().name("follow".into()).stack_size(STACK_BYTES).spawn(work).ok()?;
@@ -45,26 +52,71 @@ pub async fn start((mount, connection): (PathBuf, Connection), names: Vec<Bytes>
     Some((introduced.await.ok()?, walk.boxed_local()))
 }
 
-fn walk(mount: &Path, connection: Connection, names: &[Bytes]) -> Option<Walk> {
+fn run(mount: &Path, connection: Connection, errand: &Errand) -> Option<Walk> {
+    let root = connection.directory_at(mount)?;
+    let outcome = match errand {
+        Errand::Walk(names) => walk(&root, names).map(drop),
+        Errand::Rename { paths, is_exchange } => {
+            if *is_exchange {
+                mark_thread()?;
+            }
+            match rename(&root, paths, *is_exchange) {
+                Err(Errno::XDEV | Errno::ROFS) => rename(&writable_copy(&root)?, paths, *is_exchange),
+                outcome => outcome,
+            }
+        }
+    };
+    match outcome {
+        Ok(()) => Some(Walk::Arrived),
+        Err(Errno::STALE | Errno::NOENT | Errno::NOTDIR | Errno::LOOP | Errno::INTR) => Some(Walk::Thwarted),
+        Err(_) => None,
+    }
+}
+
+fn mark_thread() -> Option<()> {
+    // Any thread's change of its ids would end the whole process's core dumps.
+    let dumps = dumpable_behavior().ok()?;
+    rustix::thread::set_thread_gid(Gid::from_raw(REPEATER_GROUP)).ok()?;
+    _ = set_dumpable_behavior(dumps);
+    Some(())
+}
+
+fn walk(root: &OwnedFd, names: &[Bytes]) -> Result<OwnedFd, Errno> {
     let how = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
-    let mut dir = connection.directory_at(mount)?;
+    let mut dir = rustix::io::fcntl_dupfd_cloexec(root, 0)?;
     // One name at a time, since the path may be longer than a call can take.
     for name in names {
         let enter = |dir: &OwnedFd| {
             openat2(dir, &name[..], how, Mode::empty(), ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV)
         };
-        let next = match enter(&dir) {
-            // Something is mounted there, but not in a copy of the mount. Only root may make one.
-            Err(Errno::XDEV) => enter(&open_tree(&dir, c"", COPY).ok()?),
+        dir = match enter(&dir) {
+            // Something is mounted there, but not in a copy of the mount.
+            Err(Errno::XDEV) => enter(&open_tree(&dir, c"", COPY)?),
             next => next,
-        };
-        match next {
-            Ok(next) => dir = next,
-            Err(Errno::STALE | Errno::NOENT | Errno::NOTDIR | Errno::LOOP | Errno::INTR) => {
-                return Some(Walk::Thwarted);
-            }
-            Err(_) => return None,
-        }
+        }?;
     }
-    Some(Walk::Arrived)
+    Ok(dir)
+}
+
+fn rename(root: &OwnedFd, paths: &[Vec<Bytes>; 2], is_exchange: bool) -> Result<(), Errno> {
+    let [from, to] = paths.each_ref().map(|path| {
+        let (name, way) = path.split_last().expect("it is a file's");
+        walk(root, way).map(|dir| (dir, &name[..]))
+    });
+    let (from, to) = (from?, to?);
+    let how = if is_exchange { RenameFlags::EXCHANGE } else { RenameFlags::WHITEOUT };
+    renameat_with(from.0, from.1, to.0, to.1, how)
+}
+
+/// A copy of the mount that only this thread can reach, with nothing mounted in it.
+fn writable_copy(root: &OwnedFd) -> Option<OwnedFd> {
+    let copy = open_tree(root, c"", COPY).ok()?;
+    // A `struct mount_attr`: what to set, what to clear, the propagation and a user namespace.
+    let change: [u64; 4] = [0, MountAttrFlags::MOUNT_ATTR_RDONLY.bits().into(), 0, 0];
+    // SAFETY: the kernel only reads the path and `change`.
+    unsafe {
+        let (copy, path, flags) = (copy.as_raw_fd(), c"".as_ptr(), libc::AT_EMPTY_PATH);
+        libc::syscall(libc::SYS_mount_setattr, copy, path, flags, change.as_ptr(), size_of_val(&change));
+    }
+    Some(copy)
 }

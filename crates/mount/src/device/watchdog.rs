@@ -1,6 +1,6 @@
 //! The adapter's notices for the watchdog, which go on the board that both share.
 
-use allmend_fuse::{Kernel, NodeId, Posted, Watchdog};
+use allmend_fuse::{Kernel, NodeId, PageKind, Posted, User, Watchdog};
 
 use super::Device;
 use super::board::List;
@@ -11,24 +11,28 @@ impl Watchdog for Device {
         !self.is_cut_off()
     }
 
-    fn post_pages(&self, inode: NodeId, may_be_dirtied: bool) -> Option<Posted> {
-        let list = if may_be_dirtied { List::Writable } else { List::Clean };
+    fn post_pages(&self, inode: NodeId, kind: PageKind) -> Option<Posted> {
+        let list = match kind {
+            PageKind::Clean => List::Clean,
+            PageKind::Writable => List::Writable,
+            PageKind::Pinned => List::Pinned,
+        };
         Some(Box::new(self.board.is_watched.get().then(|| self.board.post(list, inode))??))
     }
 
-    fn post(&self, inode: NodeId) -> Option<Posted> {
-        Some(Box::new(self.board.post(List::Open, inode)?))
-    }
-
-    fn post_end(&self, inode: NodeId, size: u64) -> Option<Posted> {
-        Some(Box::new(self.board.post_end(inode, size)?))
+    fn post(&self, inode: NodeId, user: Option<User>) -> Option<Posted> {
+        Some(Box::new(self.board.post_open(inode, user.unwrap_or_default())?))
     }
 
     fn post_seek(&self, inode: NodeId, thread: u32) -> Option<Posted> {
         Some(Box::new(self.board.post_seek(inode, thread)?))
     }
 
+    fn post_grant(&self, inode: NodeId) -> Option<Posted> {
+        Some(Box::new(self.board.post(List::Granted, inode)?))
+    }
+
     fn post_gate(&self, dir: NodeId) -> Option<Posted> {
-        self.post_pages(dir, false)
+        self.post_pages(dir, PageKind::Clean)
     }
 }

@@ -1,25 +1,18 @@
-//! The calls that mount and unmount. Root makes them itself; anyone else goes through `fusermount3`.
-//!
-//! Both ways give `max_read`, or a read could be as long as all the pages that the handshake asks for.
+//! The calls that mount and unmount.
 
-use std::io::{self, IoSliceMut};
-use std::mem::MaybeUninit;
+use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::net::UnixStream;
 use std::path::Path;
-use std::process::{Command, Stdio};
 
 use allmend_fuse::protocol::abi::TRANSFER_BYTES_MAX;
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags, MoveMountFlags, UnmountFlags};
 use rustix::mount::{fsconfig_create, fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen, move_mount};
-use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
-use rustix::process::{getegid, geteuid};
+use rustix::process::getegid;
 
 use super::backing::{as_path, with_block_device};
 use crate::Options;
 use crate::apart::apart;
-use crate::mountpoint::audience::serves_others;
 
 /// The kernel's two types of FUSE mount.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,20 +52,24 @@ impl Kind {
 }
 
 pub fn mount(path: &Path, options: &Options, kind: Kind) -> io::Result<OwnedFd> {
-    match geteuid().is_root() {
-        true => kind.or_plain(options, |options, kind| mount_directly(path, options, kind)),
-        false => mount_with_helper(path, options),
+    // Made so, only the mount is read-only and not its file system, in which the node can then give programs their new names.
+    if options.read_only
+        && let Ok((device, mount)) = kind.or_plain(options, mount_detached)
+        && move_mount(&mount, "", CWD, path, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH).is_ok()
+    {
+        return Ok(device);
     }
+    kind.or_plain(options, |options, kind| mount_directly(path, options, kind))
 }
 
-/// Opens a new connection, and returns it with the settings by which root mounts it.
+/// Opens a new connection, and returns it with the settings by which it is mounted. Without `max_read`, a read could be as
+/// long as all the pages that the handshake asks for.
 fn open_device(kind: Kind) -> io::Result<(OwnedFd, String)> {
     let device = rustix::fs::open("/dev/fuse", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;
     let mut settings = format!(
-        "fd={},rootmode=40000,max_read={TRANSFER_BYTES_MAX},user_id=0,group_id={}{}",
+        "fd={},rootmode=40000,max_read={TRANSFER_BYTES_MAX},user_id=0,group_id={},allow_other",
         device.as_raw_fd(),
         getegid().as_raw(),
-        if serves_others() { ",allow_other" } else { "" },
     );
     if kind == Kind::Block {
         // As a plain mount has.
@@ -135,42 +132,12 @@ fn mount_directly(path: &Path, options: &Options, kind: Kind) -> io::Result<Owne
     Ok(device)
 }
 
-fn mount_with_helper(path: &Path, options: &Options) -> io::Result<OwnedFd> {
-    let settings = format!(
-        "{},{},noatime,max_read={TRANSFER_BYTES_MAX},subtype=allmend,fsname={}",
-        if options.read_only { "ro" } else { "rw" },
-        if options.no_exec { "noexec" } else { "exec" },
-        options.source.replace([',', '\\'], "_"),
-    );
-    // The helper sends the mounted device back over a socket, here its standard input.
-    let (ours, theirs) = UnixStream::pair()?;
-    let mut command = Command::new("fusermount3");
-    command.env("_FUSE_COMMFD", "0").stdin(Stdio::from(OwnedFd::from(theirs)));
-    run_helper(command.args(["-o", &settings, "--"]).arg(path))?;
-
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-    let mut control = RecvAncillaryBuffer::new(&mut space);
-    let flags = RecvFlags::CMSG_CLOEXEC | RecvFlags::DONTWAIT;
-    rustix::net::recvmsg(&ours, &mut [IoSliceMut::new(&mut [0])], &mut control, flags)?;
-    let device = control.drain().find_map(|message| match message {
-        RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
-        _ => None,
-    });
-    device.ok_or_else(|| io::Error::other("fusermount3 sent no device"))
-}
-
 pub fn unmount(path: &Path) -> io::Result<()> {
-    match geteuid().is_root() {
-        true => unmount_apart(path, UnmountFlags::DETACH),
-        false => run_helper(Command::new("fusermount3").args(["-u", "-z", "--"]).arg(path)),
-    }
+    unmount_apart(path, UnmountFlags::DETACH)
 }
 
 pub fn unmount_unless_busy(path: &Path) -> io::Result<()> {
-    match geteuid().is_root() {
-        true => unmount_apart(path, UnmountFlags::empty()),
-        false => run_helper(Command::new("fusermount3").args(["-u", "--"]).arg(path)),
-    }
+    unmount_apart(path, UnmountFlags::empty())
 }
 
 /// The last unmount of a block device waits for the node's own answer to `DESTROY` (`fuse_conn_destroy`).
@@ -179,14 +146,4 @@ fn unmount_apart(path: &Path, flags: UnmountFlags) -> io::Result<()> {
     // SAFETY: the call uses no descriptor.
     let outcome = unsafe { apart(None, || Some(()), || Some(rustix::mount::unmount(path, flags))) };
     Ok(outcome.expect("neither step gives up")?)
-}
-
-fn run_helper(command: &mut Command) -> io::Result<()> {
-    let output = command.output().map_err(|error| {
-        io::Error::other(format!("cannot run fusermount3 ({error}): install fuse3, or mount as root"))
-    })?;
-    match output.status.success() {
-        true => Ok(()),
-        false => Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim().to_owned())),
-    }
 }

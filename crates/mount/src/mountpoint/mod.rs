@@ -6,12 +6,10 @@
 //! when its node leaves goes only if the directory can be [sealed](crate::mountpoint::seal).
 
 mod attaching;
-pub mod audience;
 mod backing;
 mod connection;
 pub mod forced;
 pub mod seal;
-pub mod spare;
 mod table;
 
 use std::ffi::OsString;
@@ -24,7 +22,6 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
-use rustix::process::geteuid;
 
 pub use self::attaching::{Kind, mount_nowhere};
 use self::attaching::{mount, mount_beneath, unmount, unmount_unless_busy};
@@ -130,7 +127,7 @@ impl Mountpoint {
         &self.path
     }
 
-    /// Lets the kernel read further ahead than `INIT` can ask for. Only root may.
+    /// Lets the kernel read further ahead than `INIT` can ask for.
     pub fn set_readahead(&self, bytes: usize) -> io::Result<()> {
         let file = format!("{}/read_ahead_kb", self.connection.bdi_path());
         std::fs::write(file, (bytes >> 10).to_string())
@@ -146,14 +143,12 @@ impl Mountpoint {
         self.is_kept() || self.presence.is_none() && self.is_attached()
     }
 
-    /// Drops what pages it can, if the kernel keeps the file system though its connection has ended. It blocks.
-    pub fn drop_last_pages(&self) {
-        if self.is_kept() || self.is_attached() {
-            crate::mountpoint::forced::drop_pages(self.connection);
-        }
+    /// Whether the kernel may keep the file system, though its connection has ended.
+    pub fn may_be_kept(&self) -> bool {
+        self.is_kept() || self.is_attached()
     }
 
-    /// The same for the ACL of the root, which the kernel shows without a descriptor.
+    /// Drops the ACL of the root, which the kernel shows without a descriptor.
     pub fn drop_root_acl(&self) {
         crate::mountpoint::forced::drop_acl(self.connection, &self.path);
     }
@@ -280,7 +275,7 @@ fn was_read_only(path: &Path) -> io::Result<bool> {
 }
 
 fn replace_dead(path: &Path, options: &Options, kind: Kind) -> io::Result<OwnedFd> {
-    if geteuid().is_root() && !options.oldest_kernel {
+    if !options.oldest_kernel {
         match mount_beneath(path, options, kind) {
             Ok(device) => return unmount(path).map(|()| device),
             Err(error) => tracing::info!("{} will be bare for an instant: {error}", path.display()),

@@ -27,6 +27,8 @@ pub enum Message {
     Start { mounted: Option<Mounted>, is_upgrade: bool },
     /// From the first node, with the device and any gate.
     Mounted(Mounted),
+    /// The answer: the mount can now be reloaded.
+    Kept,
     /// From the node of an upgrade: it has found nothing that would keep it from taking over.
     Fit,
     /// To that node, once its predecessor has ended.

@@ -9,7 +9,6 @@ use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::rc::Rc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use allmend_cluster::Timing;
@@ -52,7 +51,6 @@ pub struct Heir {
     pub(crate) mountpoint: Mountpoint,
     pub(crate) gate: Option<Gate>,
     pub(crate) features: Features,
-    pub(crate) first_request: Vec<u8>,
     pub(crate) root: FileId,
     pub(crate) tables: Rc<Tables>,
     /// No earlier node has sent a reply since.
@@ -83,11 +81,15 @@ impl Heir {
             sleep(POLL).await;
         }
         header.set(Field::Reader, std::process::id().into());
-        header.set(Field::EndsStay, 0);
         threads::reserve()?;
         // Before it joins: a fork stops every thread, and a member keeps locks for others.
         let terms = options.inherited_terms();
-        threads::spawn_blocking(move || probe(terms)).await??;
+        let probed = threads::spawn_blocking(move || probe(terms)).await?;
+        match crate::expect_privileges() {
+            Ok(()) => _ = probed?,
+            // An earlier release has mounted so. This node may not even be able to mount the probe.
+            Err(lack) => allmend_env::raise_alert(lack.to_string()),
+        }
         let mountpoint = Mountpoint::inherit(&mounted.attachment, options);
         let mut descriptors = link.descriptors.take();
         let file = descriptors.next().ok_or(io::ErrorKind::NotFound)?;
@@ -98,18 +100,18 @@ impl Heir {
             device,
             mountpoint,
             gate: descriptors.next().map(|group| Gate(group.into())),
-            first_request: mounted.first_request.clone(),
             root: zerocopy::transmute!(mounted.root),
             tables: Tables::open(link.memory).ok_or_else(memory::other_layout)?.into(),
             began: now(),
             predecessor,
-            kernel_resends: kernel_resends(&mounted.first_request, options),
+            kernel_resends: kernel_resends(options),
             held: Rc::default(),
         };
         if has_no_watchdog() {
             heir.stand_in_for_watchdog();
         }
         heir.take_requests_back();
+        heir.drop_between_fills();
         Ok(heir)
     }
 
@@ -138,7 +140,21 @@ impl Heir {
                 kernel.refuse_read_requests(unique..unique + 1);
             }
         }
-        noted.into_iter().for_each(|unique| self.hold(self.tables.note(Note::Request(unique)).into()));
+        for request in noted.into_iter().map(|unique| self.tables.note(Note::Request(unique))) {
+            self.device.fills.note(&request);
+            self.hold(request.into());
+        }
+    }
+
+    /// Drops the pages that the held fills keep the watchdog from, and tells it so, until this process serves.
+    fn drop_between_fills(&self) {
+        let (device, header) = (self.device.clone(), self.tables.header);
+        let server = header.get(Field::Server);
+        let is_over = move |are_gone| {
+            header.set(Field::FillsPassed, if are_gone { server } else { 0 });
+            header.get(Field::Server) != server
+        };
+        spawn(async move { device.drop_between_fills(is_over).await });
     }
 
     /// Holds the requests that come. It returns if the file system is unmounted, and may be cancelled.
@@ -147,19 +163,6 @@ impl Heir {
         while let Ok(Some(request)) = self.device.receive().await {
             self.hold(request);
         }
-    }
-
-    /// Returns once the last watchdog can raise no size any more.
-    pub(crate) async fn keep_ends(&self) -> io::Result<()> {
-        let (header, began) = (self.tables.header, now());
-        header.word(Field::EndsStay).store(1, SeqCst);
-        while header.word(Field::Hiders).load(SeqCst) != 0 {
-            if began.elapsed() > WATCHDOG_MAX {
-                return Err(io::Error::other("the last node's watchdog may yet change the size of a file"));
-            }
-            sleep(POLL).await;
-        }
-        Ok(())
     }
 
     /// Every request that an earlier node had read, and those that have come since.

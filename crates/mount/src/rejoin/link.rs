@@ -5,16 +5,15 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::rc::Rc;
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use allmend_cluster::LastBeat;
 use allmend_format::slot::ReservationKey;
 use allmend_format::{NodeId, Slot, VolumeId};
-use allmend_fs::Fs;
-use allmend_fuse::protocol::abi::{InHeader, InitIn};
+use allmend_fs::{Fs, Ticket};
 use allmend_fuse::tables::{Field, Header, Tables};
 use allmend_fuse::{Adapter, Precautions};
-use zerocopy::FromBytes;
 
 use super::channel::{Channel, Message, Mounted};
 use super::jobs::Barred;
@@ -26,9 +25,6 @@ use crate::watchdog::Relief;
 
 /// It is set for a process whose standard input leads to its supervisor.
 pub const SUPERVISED: &str = "ALLMEND_SUPERVISED";
-
-/// The version of FUSE in Linux 6.9.
-const MINOR_RESENDING: u32 = 40;
 
 /// How a node ends, as its exit code tells its supervisor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,8 +111,14 @@ impl Link {
                 "the running mount is of another PID namespace; run this in that one",
             ));
         }
+        // An earlier release sets neither. Its watchdog hides the ends of files once its node is lost, which only it can undo.
+        let hides_ends = self.header.word(Field::EndsStay).swap(1, SeqCst) == 0;
+        self.header.set(Field::EntrustedAt, allmend_env::now().as_nanos());
         self.channel.send(&Message::Fit, &[]);
         match self.channel.receive().await {
+            Some((Message::Go, _)) if hides_ends && self.header.get(Field::IsOrderly) == 0 => {
+                Err(io::Error::other("the old node has not handed over in order; try again"))
+            }
             Some((Message::Go, _)) => Ok(()),
             _ => Err(io::Error::other("the upgrade has been called off")),
         }
@@ -138,17 +140,17 @@ impl Link {
         (adapter, device): (&Adapter, &Device),
         mountpoint: &Mountpoint,
         tables: Option<Rc<Tables>>,
-        first_request: &[u8],
         options: &Options,
     ) -> io::Result<()> {
         let tables =
             tables.or_else(|| Tables::open(self.memory).map(Rc::new)).ok_or_else(memory::other_layout)?;
         let Care { confirm_within, is_exported } = self.care;
-        let kernel_resends = kernel_resends(first_request, options);
+        let kernel_resends = kernel_resends(options);
         if !kernel_resends {
             device.keep_copies(&tables);
         }
         self.note_heartbeats(adapter.fs());
+        self.note_commits(adapter.fs());
         let jobs = Box::new(Barred::from_tables(tables.clone(), mountpoint.connection(), is_exported)?);
         adapter.keep_tables(tables, jobs, Precautions { confirm_within, is_exported, kernel_resends }).await;
         Ok(())
@@ -179,8 +181,29 @@ impl Link {
         (key != 0).then_some(LastBeat { node, key: ReservationKey(key), count })
     }
 
-    /// Gives the supervisor the mount that this node has made: its `device`, and then any gate.
-    pub(crate) fn has_mounted(
+    fn note_commits(&self, fs: &Fs) {
+        let header = self.header;
+        fs.on_commit(move |ticket| {
+            let [nonce, node, position] = ticket.to_words();
+            if header.get(Field::CommitNonce) != nonce {
+                header.set(Field::CommitNonce, 0);
+            }
+            header.set(Field::CommitNode, node);
+            header.set(Field::CommitPosition, position);
+            header.set(Field::CommitNonce, nonce);
+        });
+    }
+
+    /// That of the mount's earlier nodes. An earlier release notes none.
+    pub fn last_commit(&self) -> Option<Ticket> {
+        let words @ [nonce, ..] =
+            [Field::CommitNonce, Field::CommitNode, Field::CommitPosition].map(|it| self.header.get(it));
+        (nonce != 0).then(|| Ticket::from_words(words))
+    }
+
+    /// Gives the supervisor the mount that this node has made: its `device`, and then any gate. Returns once that
+    /// listens for reloads.
+    pub(crate) async fn has_mounted(
         &self,
         adapter: &Adapter,
         mountpoint: &Mountpoint,
@@ -198,14 +221,17 @@ impl Link {
         };
         self.header.set(Field::Reader, std::process::id().into());
         self.channel.send(&Message::Mounted(mounted), descriptors);
-        Ok(())
+        match self.channel.receive().await {
+            Some((Message::Kept, _)) => Ok(()),
+            _ => Err(io::Error::other("the supervisor has not taken the mount")),
+        }
     }
 
     /// Lets programs in. From now on this node's watchdog is in charge, and its predecessor's ends.
     pub(crate) fn begin_serving(&self, adapter: &Adapter) {
         // In this order, or a crash between the two would pair the evidence of one node with the pages of the next.
         self.header.set(Field::Server, std::process::id().into());
-        self.header.set(Field::EndsStay, 0);
+        self.header.set(Field::EndsStay, 1);
         adapter.begin_serving();
         self.channel.send(&Message::Serving, &[]);
     }
@@ -223,9 +249,8 @@ impl Link {
     }
 }
 
-pub(super) fn kernel_resends(first_request: &[u8], options: &Options) -> bool {
-    let offer = first_request.get(size_of::<InHeader>()..).and_then(|it| InitIn::read_from_prefix(it).ok());
-    !options.oldest_kernel && offer.is_some_and(|(offer, _)| offer.minor >= MINOR_RESENDING)
+pub(super) fn kernel_resends(options: &Options) -> bool {
+    !options.oldest_kernel && crate::device::habits::seen().resends_requests
 }
 
 fn pid_namespace() -> io::Result<u64> {

@@ -9,7 +9,7 @@
 
 mod channel;
 pub mod heir;
-mod jobs;
+pub(crate) mod jobs;
 pub mod link;
 mod memory;
 mod processes;

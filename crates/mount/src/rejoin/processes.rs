@@ -21,6 +21,8 @@ pub struct Process {
     pub group: u32,
     pub session: u32,
     pub user: u32,
+    /// That of its command.
+    pub name: String,
     /// False for a thread of the kernel, and for one that is exiting.
     pub has_memory: bool,
     pub is_kernels: bool,
@@ -35,6 +37,7 @@ impl Process {
         let first = |name| numbers(&status, name)?.first().copied();
         let (parent, has_memory) = (first("PPid:")?, field(&status, "VmSize:").is_some());
         let is_kernels = first("Kthread:").map_or(parent == KTHREADD && !has_memory, |is| is != 0);
+        let name = field(&status, "Name:").unwrap_or_default().trim();
         Some(Self {
             id: first("Tgid:")?,
             parent,
@@ -43,8 +46,8 @@ impl Process {
             has_memory,
             is_kernels,
             session: first("NSsid:")?,
-            is_ours: field(&status, "Name:")
-                .is_some_and(|it| matches!(it.trim(), "allmend-node" | "fuse-watchdog" | "allmend-waker")),
+            is_ours: matches!(name, "allmend-node" | "fuse-watchdog" | "allmend-waker"),
+            name: name.into(),
         })
     }
 
@@ -65,28 +68,24 @@ impl Process {
         (starter.session == top.session || starter.only_waits()).then_some((top, starter))
     }
 
-    /// Whether it is surely no agent, but a script that runs `step`: a shell or a mere waiter, in the same session.
-    pub fn is_script_of(&self, step: &Self) -> bool {
-        let program = std::fs::read_link(format!("/proc/{}/exe", self.id)).unwrap_or_default();
-        let is_shell = ["sh", "make", "busybox"].iter().any(|it| program.to_string_lossy().ends_with(it));
-        self.session == step.session && (is_shell || self.only_waits())
+    pub fn has_one_thread(&self) -> bool {
+        numbers_in(format!("/proc/{}/task", self.id)).count() == 1
     }
 
+    /// Whether it has one thread, which waits for its only child.
     fn only_waits(&self) -> bool {
         let function = String::from_utf8_lossy(&read(self.id, "wchan").unwrap_or_default()).into_owned();
-        ["do_wait", "kernel_wait"].iter().any(|it| function.starts_with(it)) && self.has_one_task()
-    }
-
-    /// Whether it has one thread, and one child at most.
-    pub fn has_one_task(&self) -> bool {
-        let children = read(self.id, &format!("task/{}/children", self.id)).unwrap_or_default();
-        numbers_in(format!("/proc/{}/task", self.id)).count() == 1
-            && children.iter().filter(|byte| **byte == b' ').count() <= 1
+        ["do_wait", "kernel_wait"].iter().any(|it| function.starts_with(it))
+            && self.has_one_thread()
+            && children_of(self.id).len() <= 1
     }
 }
 
-pub fn control_groups(process: u32) -> Option<String> {
-    Some(String::from_utf8_lossy(&read(process, "cgroup")?).into_owned())
+/// The children of all threads of `process`.
+pub fn children_of(process: u32) -> Vec<u32> {
+    let list = |thread| read(process, &format!("task/{thread}/children"));
+    let lists = Vec::from_iter(numbers_in(format!("/proc/{process}/task")).filter_map(list)).concat();
+    String::from_utf8_lossy(&lists).split_whitespace().filter_map(|id| id.parse().ok()).collect()
 }
 
 /// Whether `process` can do nothing more. Some of its threads may be left, asleep in the kernel until it answers them.

@@ -132,7 +132,11 @@ impl Supervisor {
                 },
             };
             match event {
-                Event::Said((Message::Mounted(mounted), descriptors)) => this.keep(mounted, descriptors),
+                Event::Said((Message::Mounted(mounted), descriptors)) => {
+                    allmend_env::failpoint("mount.supervisor.keep").await;
+                    this.keep(mounted, descriptors);
+                    node.channel.send(&Message::Kept, &[]);
+                }
                 Event::Said(_) => {}
                 Event::Ended(code) if code != Exit::Replaced as u8 && code != Exit::Broken as u8 => {
                     return Ok(code);

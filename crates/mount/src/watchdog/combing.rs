@@ -3,6 +3,9 @@
 //! A drop goes through its range in order, and stays at the first page that is dirty or locked for a request. Nothing
 //! tells which that is. So the file is combed from its end, in ever smaller ranges wherever a drop stays, and each
 //! such drop is left to a process of its own. It ends when the node answers, and keeps its page locked until then.
+//!
+//! That takes 2 ms for each busy page. If it is not over when the node has been fenced, the watchdog fails its requests, or
+//! kills it so that a successor can read them.
 
 #![allow(unsafe_code)]
 
@@ -62,15 +65,38 @@ impl Cursor {
     }
 }
 
-/// Has `drop` called for all of a file's pages. `processes` counts the children, and this process must have one thread.
-pub fn comb(processes: &AtomicU64, drop: impl Fn(Range<u64>)) {
+/// What the combers of one lapse of the lease share with the watchdog. It begins as zeros.
+pub struct Combers {
+    processes: AtomicU64,
+    /// The files that have not been combed to their start.
+    unfinished: AtomicU64,
+}
+
+impl Combers {
+    /// Starts to have `drop` called for all of a file's pages, in a child that `fork` makes.
+    pub fn start(&self, fork: impl Fn() -> libc::pid_t, drop: impl Fn(Range<u64>)) {
+        self.unfinished.fetch_add(1, SeqCst);
+        if fork() == 0 {
+            self.unfinished.fetch_sub(comb(&self.processes, drop).into(), SeqCst);
+            // SAFETY: it ends the process.
+            unsafe { libc::_exit(0) }
+        }
+    }
+
+    pub fn are_done(&self) -> bool {
+        self.unfinished.load(SeqCst) == 0
+    }
+}
+
+/// False if it has given up. `processes` counts the children, and this process must have one thread.
+fn comb(processes: &AtomicU64, drop: impl Fn(Range<u64>)) -> bool {
     // SAFETY: zero is a valid counter.
-    let Ok(shared) = (unsafe { SharedMemory::<AtomicU64>::zeroed() }) else { return };
+    let Ok(shared) = (unsafe { SharedMemory::<AtomicU64>::zeroed() }) else { return false };
     shared.store(Cursor::FIRST.pack(), SeqCst);
     let (mut seen, mut start) = (Cursor::FIRST, Some(Cursor::FIRST));
     while seen.end > 0 {
         if start.is_some() && processes.fetch_add(1, SeqCst) >= PROCESSES_MAX {
-            return;
+            return false;
         }
         // SAFETY: this process has one thread.
         let child = start.map(|_| unsafe { libc::fork() });
@@ -91,6 +117,7 @@ pub fn comb(processes: &AtomicU64, drop: impl Fn(Range<u64>)) {
         start = seen.move_to(seen.after_block(), &shared);
         seen = start.unwrap_or_else(|| Cursor::unpack(shared.load(SeqCst)));
     }
+    true
 }
 
 #[cfg(test)]

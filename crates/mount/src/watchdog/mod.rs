@@ -1,16 +1,19 @@
 //! A second process, which does for the kernel what a dead or paused node cannot.
 //!
 //! **When the lease ends, it shuts the read [`gate`] and drops the pages of open files.** A mapping or a `splice` checks no
-//! timeout, and would show them for ever. It tells other nodes that ask when they are all gone.
+//! timeout, and would show them for ever. It tells other nodes that ask when they are all gone. If a fenced node's
+//! requests keep some there, it fails those, or kills the node so that a successor gets them. If `umount -f` has come first, the
+//! [`evictor`] sees to them.
 //!
 //! **While the node is silent, it lets the last unmount through,** which on a block device would wait for the node.
 //!
-//! **If the mount outlives its node,** it goes on with those two until a successor serves (`relief`), and hides the `ends`
-//! of files. It kills a node that has been fenced and hangs.
+//! **If the mount outlives its node,** it goes on with those two until a successor serves (`relief`).
+//! It kills a node that has been fenced and hangs.
 //!
 //! **When the node ends** otherwise, it does the same, and raises those files' sizes. So a `splice` sends a request, and fails, where
 //! it would find an end that other nodes have since moved. A seek that the node has answered is first left to read the
-//! true size, however long that takes. The gate stays shut until then.
+//! true size, however long that takes. The gate stays shut until then. If other nodes can have gone on meanwhile, the reads
+//! that have waited there fail, since a `copy_file_range` among them has read the size already.
 //!
 //! **It fails every request** from the node's end on, as the kernel would if the device had been closed. It first waits
 //! until no directory's owner can act on one any more.
@@ -22,7 +25,7 @@
 #![allow(unsafe_code)]
 
 mod combing;
-mod ends;
+pub mod evictor;
 pub mod gate;
 mod leases;
 mod locker;
@@ -59,7 +62,7 @@ pub struct Watchdog {
     /// Set from the start on.
     process: Cell<Option<Pid>>,
     pub gate: Option<Gate>,
-    unmount_waits: bool,
+    connection: Connection,
     oldest_kernel: bool,
 }
 
@@ -82,13 +85,9 @@ impl Watchdog {
             // undo the evidence that they went in time.
             let end = if rejoins && end <= now() { end.min(board.notices().lease_end()) } else { end };
             board.set_lease(end, drop_time > Timing::DROP_TIME_FREE);
-            if board.notices().has_hidden_ends() && end > now() {
-                // The watchdog has been told of a fence, and has changed sizes that this node would go by.
-                _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL);
-            }
         });
-        let (unmount_waits, oldest_kernel) = (connection.major != 0, options.oldest_kernel);
-        let watchdog = Self { abort, process: Cell::new(None), gate, unmount_waits, oldest_kernel };
+        let oldest_kernel = options.oldest_kernel;
+        let watchdog = Self { abort, process: Cell::new(None), gate, connection, oldest_kernel };
         watchdog.fork(device, board, cluster, relief)?;
         Ok(watchdog)
     }
@@ -132,13 +131,17 @@ impl Watchdog {
             notices: board.notices(),
             kernel: Messenger(device),
             abort: self.abort.as_fd(),
-            unmount_waits: self.unmount_waits,
+            connection: self.connection,
             gate: self.gate.as_ref().into(),
             listener: listener.as_ref().ok().map(|(listener, contact)| (listener, contact.token)),
             has_answered: false.into(),
             oldest_kernel: self.oldest_kernel,
+            can_await_lock: crate::device::habits::seen().notifications_await_lock,
             relief,
             lost_at: None.into(),
+            last_lease_end: Default::default(),
+            are_pages_gone: false.into(),
+            held_up_since: None.into(),
             punctuality: Default::default(),
         };
         // SAFETY: the child makes only async-signal-safe calls and never returns.

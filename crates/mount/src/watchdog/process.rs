@@ -8,26 +8,31 @@ use std::cell::Cell;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use std::{mem, ptr, thread};
 
-use allmend_cluster::{Timing, notice_of_fence};
+use allmend_cluster::{Readiness, Timing, notice_of_fence, question_of_life};
 use allmend_env::{Instant, now};
 use allmend_fuse::protocol::abi::NodeId;
-use allmend_fuse::tables::LATE_MAX;
+use allmend_fuse::tables::Field;
 use allmend_fuse::{LAST_SIZE, WAIT_FOR_UNSEEN};
 
 use crate::callers::procfs::{block_until_run, is_stopped};
 use crate::device::board::{List, Notices, SharedMemory};
-use crate::watchdog::combing::comb;
+use crate::mountpoint::Connection;
+use crate::watchdog::combing::Combers;
+use crate::watchdog::evictor;
 use crate::watchdog::gate::Gate;
 use crate::watchdog::messages::Messenger;
 use crate::watchdog::relief::{Punctuality, Relief};
 use crate::watchdog::sweep::{STEP, Sweep};
 
 /// Those that cannot be dirty come first, since the others can use up the sweepers.
-const WITH_PAGES: &[List] = &[List::Clean, List::Writable];
+const WITH_PAGES: &[List] = &[List::Clean, List::Pinned, List::Writable];
+
+/// The same, by the two times that [`Punctuality`] allows them.
+const BY_DEADLINE: [&[List]; 2] = [&[List::Clean, List::Writable], &[List::Pinned]];
 
 /// How often the board is looked at while the node has no lease, once its pages are gone.
 const SILENT_POLL: Duration = Duration::from_millis(20);
@@ -51,14 +56,16 @@ const ANSWERS_AT_ONCE: usize = 64;
 /// A fenced node that runs for this long without ending hangs, and keeps its successor away.
 const ENDING_MAX: Duration = Duration::from_secs(10);
 
+/// How long combing may take before a fenced node's requests are taken from it.
+const COMBING_MAX: Duration = Duration::from_millis(200);
+
 /// What the process has of its node.
 pub struct Watch<'a> {
     pub node: libc::pid_t,
     pub notices: &'a Notices,
     pub kernel: Messenger<'a>,
     pub abort: BorrowedFd<'a>,
-    /// Whether the last unmount waits for an answer to `DESTROY`.
-    pub unmount_waits: bool,
+    pub connection: Connection,
     /// `None` too once this process has closed it.
     pub gate: Cell<Option<&'a Gate>>,
     /// Where other nodes ask whether the pages are gone, and the answer that means yes.
@@ -66,10 +73,18 @@ pub struct Watch<'a> {
     pub has_answered: Cell<bool>,
     /// As in [`Options`](crate::Options).
     pub oldest_kernel: bool,
+    /// Whether [`Messenger::await_lock`] does wait on this kernel.
+    pub can_await_lock: bool,
     /// Set if the mount is to outlive the node.
     pub relief: Option<Relief<'a>>,
-    /// When such a node was found to have ended, or to have been fenced.
+    /// When the node was found to have been fenced, or such a node to have ended.
     pub lost_at: Cell<Option<Instant>>,
+    /// When the lease of a node that has ended would have run out.
+    pub last_lease_end: Cell<Instant>,
+    /// Whether all pages have been dropped since the node last had a lease.
+    pub are_pages_gone: Cell<bool>,
+    /// Since when pages may have lain behind busy ones.
+    pub held_up_since: Cell<Option<Instant>>,
     pub punctuality: Punctuality,
 }
 
@@ -80,20 +95,25 @@ impl Watch<'_> {
         let silent_since = Cell::new(None);
         let let_unmount_through = || {
             let end = self.notices.lease_end();
-            // Not at once, since the pages come first.
-            if self.unmount_waits && now() > end + Timing::LEASE && silent_since.get() != Some(end) {
+            // Only on a block device does it wait for an answer to `DESTROY`. Not at once, since the pages come first.
+            if self.connection.major != 0 && now() > end + Timing::LEASE && silent_since.get() != Some(end) {
                 silent_since.set(self.watch_for_unmount(end).then_some(end));
             }
         };
+        let tried_from = Cell::new(None);
         let was_killed = self.watch_lease(|pause| {
             let_unmount_through();
-            self.end_hung_node();
+            match self.relief {
+                Some(_) => self.end_hung_node(),
+                None => self.fail_requests_that_keep_pages(&tried_from),
+            }
             // SAFETY: a plain system call.
             let is_orphan = unsafe { libc::getppid() } != self.node;
             let signal = await_signal(&[has_ended(), died()], if is_orphan { Duration::ZERO } else { pause });
             (is_orphan || signal.is_some()).then_some(signal != Some(has_ended()))
         });
         self.punctuality.note_lease(self.notices.lease_end());
+        self.last_lease_end.set(self.notices.lease_end());
         self.notices.end_lease();
         self.notices.loans.end_all();
         if let Some(relief) = self.relief.filter(|_| was_killed) {
@@ -105,7 +125,7 @@ impl Watch<'_> {
             if is_relieved {
                 self.close_gate();
                 // The successor has dropped the pages.
-                self.stay_behind(&Sweep::new(self.notices, &[], &|_, _| true, &|| -1));
+                self.stay_behind(&Sweep::new(self.notices, &[], &|_| true, &|| -1));
                 // SAFETY: it ends the process.
                 unsafe { libc::_exit(0) }
             }
@@ -120,12 +140,32 @@ impl Watch<'_> {
         unsafe { libc::_exit(0) }
     }
 
-    /// One that somebody has stopped is left alone, and gets the whole time again.
+    /// Whether the node has been fenced, and its requests keep pages in the kernel.
+    fn keeps_pages(&self) -> bool {
+        self.lost_at.get().is_some()
+            && self.held_up_since.get().is_some_and(|since| since.elapsed() > COMBING_MAX)
+    }
+
+    /// Such a node would fail them all when it woke. Those that it had read have been `tried_from` that number up.
+    fn fail_requests_that_keep_pages(&self, tried_from: &Cell<Option<u64>>) {
+        if self.keeps_pages() && self.notices.callers_kept_until() <= now() {
+            let end = tried_from.get().unwrap_or_else(|| self.notices.last_request() + NUMBERS_AT_ONCE);
+            tried_from.set(Some(self.refuse_numbers_below(end)));
+            self.kernel.refuse_requests(STEP);
+        }
+    }
+
+    /// Fails the requests that the node had read, among some numbers before `end`. Returns the first of those.
+    fn refuse_numbers_below(&self, end: u64) -> u64 {
+        let start = end.saturating_sub(NUMBERS_AT_ONCE);
+        self.kernel.refuse_read_requests(start..end);
+        start
+    }
+
+    /// A fenced node can only end. One that is stopped would not, and would keep its successor away.
     fn end_hung_node(&self) {
         let Some(since) = self.lost_at.get() else { return };
-        if is_stopped(self.node as u32) {
-            self.lost_at.set(Some(now()));
-        } else if since.elapsed() > ENDING_MAX
+        if (self.keeps_pages() || is_stopped(self.node as u32) || since.elapsed() > ENDING_MAX)
             && self.notices.lease_end() <= now()
             && let Some(node) = rustix::process::getppid().filter(|it| it.as_raw_pid() == self.node)
         {
@@ -171,24 +211,8 @@ impl Watch<'_> {
 
     /// Shuts the gate and drops the pages whenever the lease is out, until `wait` has a result. That is told how long it may take.
     fn watch_lease<T>(&self, wait: impl Fn(Duration) -> Option<T>) -> T {
-        let (drop_pages, fork) = (|inode, _| self.kernel.drop_pages(inode), || self.fork());
+        let (drop_pages, fork) = (|inode| self.kernel.drop_pages(inode), || self.fork());
         let (mut lapse, mut pause) = (None::<(Instant, _, _)>, Duration::ZERO);
-        let (with_pages, unseen_until) = (Cell::new([0; LATE_MAX]), Cell::default());
-        // A seek that has found the attributes valid has the inode's lock until it has read the size.
-        let expire = |inode, _| {
-            self.kernel.expire_attributes(inode);
-            self.kernel.await_lock(inode);
-            true
-        };
-        let hide_end = |inode: NodeId, place| {
-            // Its last page would show zeros past the end. If such a file changes, the successor bars its holders.
-            if !with_pages.get().contains(&inode.0) {
-                self.outlast_seeks(inode, unseen_until.get());
-                self.hide_end_for_successor(inode, place);
-            }
-            true
-        };
-        let mut hiding = None;
         loop {
             if let Some(result) = wait(pause) {
                 return result;
@@ -198,43 +222,85 @@ impl Watch<'_> {
             lapse.take_if(|(since, ..)| *since != end);
             pause = end.saturating_duration_since(now());
             if !pause.is_zero() {
-                hiding = None;
+                self.held_up_since.set(None);
+                self.are_pages_gone.set(false);
                 self.answer_with(false, false);
                 // The node may cut it short.
                 pause = pause.min(Timing::LEASE);
                 continue;
             }
-            // Each time, since the node may have been about to open it.
-            self.gate.get().inspect(|gate| gate.shut());
-            let (_, sweep, combers) = lapse.get_or_insert_with(|| {
+            // Each time, since the node may have been about to open it. A read is better off waiting for a successor behind it.
+            self.gate.get().filter(|_| self.last_lease_end.get() <= now()).inspect(|gate| gate.shut());
+            let (_, sweeps, combers) = lapse.get_or_insert_with(|| {
+                self.expire_grants();
+                let sweeps = BY_DEADLINE.map(|lists| Sweep::new(self.notices, lists, &drop_pages, &fork));
                 // SAFETY: zero is a valid counter.
-                (end, Sweep::new(self.notices, WITH_PAGES, &drop_pages, &fork), unsafe {
-                    SharedMemory::zeroed()
-                })
+                (end, sweeps, unsafe { SharedMemory::<Combers>::zeroed() })
             });
-            sweep.advance(|inode| combers.iter().for_each(|combers| self.comb_file(inode, combers)));
-            let are_gone = sweep.is_done() && self.notices.lease_end() == end;
-            self.punctuality.note_pages(sweep.last_files().filter(|_| self.notices.lease_end() == end));
-            let is_hiding = self.must_hide_ends() && {
-                let [locks, ends] = hiding.get_or_insert_with(|| {
-                    unseen_until.set(now() + WAIT_FOR_UNSEEN);
-                    let sweep = |work| Sweep::new(self.notices, &[List::Ends], work, &fork);
-                    [sweep(&expire), sweep(&hide_end)]
-                });
-                let is_over = |sweep: &mut Sweep| {
-                    sweep.advance(|_| {});
-                    sweep.blocked_files().is_some()
-                };
-                let has_dropped = sweep.blocked_files().inspect(|left| with_pages.set(*left)).is_some();
-                !(has_dropped && is_over(locks) && is_over(ends))
+            for sweep in sweeps.iter_mut() {
+                sweep.advance(|inode| combers.iter().for_each(|combers| self.comb_file(inode, combers)));
+            }
+            let has_looked = self.note_hold_up(sweeps, combers.as_deref().ok());
+            let are_gone = sweeps.iter().all(Sweep::is_done) && self.notices.lease_end() == end;
+            self.are_pages_gone.update(|were| were || are_gone);
+            self.evict_if_unheard();
+            let left = match has_looked && self.held_up_since.get().is_none() {
+                // A busy page is dirty, which is a loss in any case, or has yet to be filled.
+                true => [Some([0; _]); 2],
+                false => [sweeps[0].last_files(), sweeps[1].blocked_files()],
             };
-            // A successor that dies may have put some sizes right.
-            hiding.take_if(|_| !self.must_hide_ends());
-            self.answer_with(are_gone, !is_hiding);
-            let is_at_rest =
-                sweep.is_done() && !is_hiding || !sweep.is_done() && sweep.asleep_for() > Timing::LEASE;
+            if let Some(relief) = self.relief.filter(|_| self.notices.lease_end() == end) {
+                self.punctuality.note_pages(relief.header, left);
+            }
+            self.answer_with(are_gone, has_looked);
+            let is_at_rest = sweeps.iter().all(|sweep| sweep.is_done() || sweep.asleep_for() > Timing::LEASE);
             pause = if is_at_rest { SILENT_POLL } else { STEP };
         }
+    }
+
+    /// Starts the [`evictor`], once, if pages may be left and the kernel has the file system but takes no notification.
+    fn evict_if_unheard(&self) {
+        let Self { notices, kernel, .. } = *self;
+        let is_due = !(self.are_pages_gone.get() || notices.has_left() || notices.has_evicted.load(SeqCst))
+            && kernel.has_ended()
+            && !kernel.drop_some_pages(NodeId::ROOT, 0..1)
+            && self.gate.get().is_some_and(Gate::is_needed);
+        match is_due.then(|| self.fork()) {
+            Some(0) => {
+                _ = evictor::become_one(notices, WITH_PAGES, self.connection, self.node as u32);
+                // SAFETY: it ends the process.
+                unsafe { libc::_exit(1) }
+            }
+            Some(1..) => notices.has_evicted.store(true, SeqCst),
+            _ => {}
+        }
+    }
+
+    /// Makes the kernel discard the replies that would start a timeout after the lease. It takes a microsecond for each busy thread.
+    fn expire_grants(&self) {
+        let places = 0..self.notices.places_used(List::Granted);
+        let inodes = places.filter_map(|place| self.notices.inode_at(List::Granted, place));
+        inodes.for_each(|inode| self.kernel.expire_attributes(inode));
+    }
+
+    /// Notes whether pages may lie behind busy ones. False while the `sweeps` have yet to show that.
+    fn note_hold_up(&self, sweeps: &mut [Sweep], combers: Option<&Combers>) -> bool {
+        if !sweeps.iter().all(Sweep::is_at_rest) {
+            return false;
+        }
+        let has_successor_passed = |it: Relief| it.header.get(Field::FillsPassed) == self.node as u64;
+        let is_passed =
+            combers.is_some_and(Combers::are_done) || self.relief.is_some_and(has_successor_passed);
+        let is_over = |sweep: &Sweep| sweep.is_done() || is_passed && !sweep.has_files_waiting();
+        let is_held_up = !sweeps.iter().all(is_over);
+        self.held_up_since.update(|since| is_held_up.then(|| since.unwrap_or_else(now)));
+        if self.lost_at.get().is_some() {
+            sweeps
+                .iter_mut()
+                .filter(|it| !it.is_done() && it.has_files_waiting())
+                .for_each(Sweep::forget_sweepers);
+        }
+        true
     }
 
     /// Returns once each seek in `inode` that the node has answered has read the size. One wait, `unseen_until` then, does for
@@ -272,18 +338,22 @@ impl Watch<'_> {
     fn wind_up(&self, was_killed: bool) {
         let Self { notices, kernel, .. } = *self;
         self.gate.get().inspect(|gate| gate.shut());
+        self.expire_grants();
         let has_all_requests = !self.oldest_kernel && kernel.resend_requests();
-        let (unseen_until, has_gate) = (now() + WAIT_FOR_UNSEEN, self.gate.get().is_some());
-        let (drop_pages, fork) = (|inode, _| kernel.drop_pages(inode), || self.fork());
+        // Where no seek can be waited for, the gate stays shut instead.
+        let (unseen_until, hides) =
+            (now() + WAIT_FOR_UNSEEN, self.can_await_lock || self.gate.get().is_none());
+        let (drop_pages, fork) = (|inode| kernel.drop_pages(inode), || self.fork());
         // In this order, or the last page would show zeros past the true end, and a seek the size that hides it.
-        let hide_end = |inode, _| {
-            let is_heard = kernel.drop_pages(inode);
-            self.outlast_seeks(inode, unseen_until);
-            // A seek that needed no request has that lock. So may a call that never ends, and only the gate can wait for that.
-            if has_gate {
+        let hide_end = |inode| {
+            // Older kernels heed this after `umount -f` too. Chance must not decide whether their gate stays.
+            let is_heard = kernel.drop_pages(inode) && !kernel.has_ended();
+            if hides {
+                self.outlast_seeks(inode, unseen_until);
+                // A seek that needed no request has that lock.
                 kernel.await_lock(inode);
+                kernel.raise_size(inode, LAST_SIZE);
             }
-            kernel.raise_size(inode, LAST_SIZE);
             is_heard
         };
         let mut sweeps = [
@@ -292,12 +362,16 @@ impl Watch<'_> {
         ];
         self.complete(&mut sweeps, has_all_requests);
         let [pages, ends] = &sweeps;
+        if !pages.is_done() {
+            self.evict_if_unheard();
+        }
         let refusing = match self.gate.get() {
             _ if has_all_requests && was_killed => REFUSING,
             Some(_) => REFUSING_HELD_READS,
             None => Duration::ZERO,
         };
-        if ends.is_done() {
+        let is_in_time = notices.has_left() || now() < self.last_lease_end.get() + Timing::LEASE_MARGIN;
+        if hides && ends.is_done() && (is_in_time || self.deny_waiting_reads()) {
             // Every read now sends a request, and so fails with `ENOTCONN` like any other call.
             self.close_gate();
         }
@@ -307,6 +381,28 @@ impl Watch<'_> {
         }
         _ = rustix::io::write(self.abort, b"1");
         self.stay_behind(pages);
+    }
+
+    /// Fails the reads that are waiting at the gate now. False if it cannot.
+    fn deny_waiting_reads(&self) -> bool {
+        let Some(gate) = self.gate.get() else { return true };
+        // SAFETY: this process has one thread.
+        let child = unsafe { libc::fork() };
+        if child == 0 {
+            // This waits for the opens of their files, which the parent refuses.
+            self.close_all_but([None; _]);
+            gate.deny_taken_reads();
+            gate.deny_reads();
+            // SAFETY: it ends the process.
+            unsafe { libc::_exit(0) }
+        }
+        // SAFETY: a plain system call.
+        while child > 0 && unsafe { libc::waitpid(child, ptr::null_mut(), libc::WNOHANG) } == 0 {
+            if !self.kernel.refuse_requests(STEP) {
+                thread::sleep(STEP);
+            }
+        }
+        child > 0
     }
 
     /// Fails requests until the `sweeps` are done, or have begun every file and are stuck. The first drops the pages.
@@ -319,9 +415,7 @@ impl Watch<'_> {
         };
         let mut tried_from = if has_all_requests { 0 } else { self.notices.last_request() + NUMBERS_AT_ONCE };
         while !sweeps.iter().all(is_over) {
-            let numbers = tried_from.saturating_sub(NUMBERS_AT_ONCE)..tried_from;
-            tried_from = numbers.start;
-            self.kernel.refuse_read_requests(numbers);
+            tried_from = self.refuse_numbers_below(tried_from);
             for sweep in sweeps.iter_mut() {
                 sweep.advance(|_| {});
                 if sweep.has_files_waiting() && sweep.asleep_for() > SILENT_POLL {
@@ -363,14 +457,26 @@ impl Watch<'_> {
         self.answer_with(are_gone, true);
     }
 
-    /// The same, and tells one who reports a fence whether the ends `are_hidden` as far as they can be.
-    fn answer_with(&self, are_gone: bool, are_hidden: bool) {
+    /// The same, and tells one who reports a fence whether all else `is_done` that the fence calls for.
+    fn answer_with(&self, are_gone: bool, is_done: bool) {
         let Some((listener, token)) = self.listener else { return };
-        let (until, are_hidden) = (now() + STEP, are_hidden && self.lost_at.get().is_some());
+        let readiness = match self.held_up_since.get() {
+            Some(_) if !are_gone => Readiness::HeldUp,
+            _ if is_done && (self.relief.is_none() || self.lost_at.get().is_some()) => Readiness::Ready,
+            _ => Readiness::AtWork,
+        };
+        let until = now() + STEP;
         for mut asker in listener.incoming().map_while(Result::ok).take(ANSWERS_AT_ONCE) {
-            if self.relief.is_some() && hear(&mut asker, until) == Some(notice_of_fence(token)) {
+            let words = hear(&mut asker, until);
+            if words == Some(question_of_life(token)) {
+                let lives = rustix::process::getppid().is_some_and(|it| it.as_raw_pid() == self.node);
+                _ = asker
+                    .write_all(&[
+                        (lives && self.lost_at.get().is_none() && !is_stopped(self.node as u32)).into()
+                    ]);
+            } else if words == Some(notice_of_fence(token)) {
                 self.lost_at.update(|since| since.or(Some(now())));
-                _ = asker.write_all(&[are_hidden.into()]);
+                _ = asker.write_all(&[readiness as u8]);
             } else {
                 self.has_answered.set(are_gone && asker.write_all(&token).is_ok());
             }
@@ -378,12 +484,8 @@ impl Watch<'_> {
     }
 
     /// Starts to [comb](crate::watchdog::combing) the rest of a file whose drop is blocked.
-    fn comb_file(&self, inode: NodeId, processes: &AtomicU64) {
-        if self.fork() == 0 {
-            comb(processes, |pages| _ = self.kernel.drop_some_pages(inode, pages));
-            // SAFETY: it ends the process.
-            unsafe { libc::_exit(0) }
-        }
+    fn comb_file(&self, inode: NodeId, combers: &Combers) {
+        combers.start(|| self.fork(), |pages| _ = self.kernel.drop_some_pages(inode, pages));
     }
 
     /// Makes a child that may block for long, and so must not keep the gate.

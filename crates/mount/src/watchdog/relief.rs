@@ -36,8 +36,9 @@ impl Relief<'_> {
         if header.get(Field::Server) != node {
             return Some(true);
         }
-        let late = pages.late.get().inspect(|late| header.set_late_inodes(*late));
+        let late = pages.all_late().inspect(|late| header.set_late_inodes(*late));
         header.set(Field::PagesWentInTime, late.is_some().into());
+        header.set(Field::PagesDueAt, pages.undecided_until(header).as_nanos());
         if header.get(Field::Ended) != node {
             header.set(Field::CallersKeptUntil, notices.callers_kept_until().as_nanos());
             header.set(Field::Ended, node);
@@ -54,23 +55,41 @@ impl Relief<'_> {
 #[derive(Default)]
 pub struct Punctuality {
     lease_end: Cell<Instant>,
-    /// The inodes whose pages may not have, with zeros between them. `None` stands for all.
-    late: Cell<Option<[u64; LATE_MAX]>>,
+    /// The inodes whose pages may not have, with zeros between them. `None` stands for all. The second has the pinned ones.
+    late: [Cell<Option<[u64; LATE_MAX]>>; 2],
 }
 
 impl Punctuality {
     /// Notes the `end` that the board shows. Zero says only that the node has ended.
     pub(super) fn note_lease(&self, end: Instant) {
         if end != Instant::ZERO && (end > self.lease_end.replace(end) || end > now()) {
-            self.late.set(None);
+            self.late.iter().for_each(|late| late.set(None));
         }
     }
 
     /// Notes that all pages are gone but those of the inodes that are `left`, if that is known.
-    pub(super) fn note_pages(&self, left: Option<[u64; LATE_MAX]>) {
-        if let Some(left) = left.filter(|_| now() <= self.lease_end.get() + Timing::LEASE_MARGIN) {
-            let late = self.late.get().unwrap_or(left);
-            self.late.set(Some(late.map(|inode| if left.contains(&inode) { inode } else { 0 })));
+    pub(super) fn note_pages(&self, header: Header, left: [Option<[u64; LATE_MAX]>; 2]) {
+        for ((late, left), deadline) in self.late.iter().zip(left).zip(self.deadlines(header)) {
+            if let Some(left) = left.filter(|_| now() <= deadline) {
+                let so_far = late.get().unwrap_or(left);
+                late.set(Some(so_far.map(|inode| if left.contains(&inode) { inode } else { 0 })));
+            }
         }
+    }
+
+    fn deadlines(&self, header: Header) -> [Instant; 2] {
+        let first = self.lease_end.get() + Timing::LEASE_MARGIN;
+        [first, first + Duration::from_nanos(header.get(Field::DropTimeStated))]
+    }
+
+    /// Until when the pinned pages may yet go in time.
+    fn undecided_until(&self, header: Header) -> Instant {
+        if self.late[1].get().is_none() { self.deadlines(header)[1] } else { Instant::ZERO }
+    }
+
+    fn all_late(&self) -> Option<[u64; LATE_MAX]> {
+        let mut late = self.late[0].get()?.into_iter().chain(self.late[1].get()?).filter(|inode| *inode != 0);
+        let all = std::array::from_fn(|_| late.next().unwrap_or(0));
+        late.next().is_none().then_some(all)
     }
 }

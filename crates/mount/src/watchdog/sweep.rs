@@ -46,8 +46,8 @@ struct Sweeper {
 pub struct Sweep<'a> {
     notices: &'a Notices,
     /// The lists, and how many of their places were in use at the start.
-    lists: [Option<(List, u64)>; 2],
-    work: &'a dyn Fn(NodeId, u64) -> bool,
+    lists: [Option<(List, u64)>; 3],
+    work: &'a dyn Fn(NodeId) -> bool,
     fork: &'a dyn Fn() -> libc::pid_t,
     progress: Option<SharedMemory<Progress>>,
     sweepers: [Option<Sweeper>; SWEEPERS_MAX],
@@ -56,14 +56,14 @@ pub struct Sweep<'a> {
 }
 
 impl<'a> Sweep<'a> {
-    /// Prepares to do `work` on each inode of up to two `lists` and its place in them, in children that `fork` makes.
+    /// Prepares to do `work` on each inode of up to three `lists`, in children that `fork` makes.
     pub fn new(
         notices: &'a Notices,
         lists: &[List],
-        work: &'a dyn Fn(NodeId, u64) -> bool,
+        work: &'a dyn Fn(NodeId) -> bool,
         fork: &'a dyn Fn() -> libc::pid_t,
     ) -> Self {
-        let lists = [0, 1].map(|index| lists.get(index).map(|list| (*list, notices.places_used(*list))));
+        let lists = [0, 1, 2].map(|index| lists.get(index).map(|list| (*list, notices.places_used(*list))));
         Self {
             notices,
             lists,
@@ -91,7 +91,12 @@ impl<'a> Sweep<'a> {
 
     /// The same, once those seem to be blocked.
     pub fn blocked_files(&self) -> Option<[u64; SWEEPERS_MAX]> {
-        self.last_files().filter(|_| self.is_done() || self.asleep_for() > 4 * STEP)
+        self.last_files().filter(|_| self.is_at_rest())
+    }
+
+    /// Whether it is done, or every sweeper seems to be blocked.
+    pub fn is_at_rest(&self) -> bool {
+        self.is_done() || self.asleep_for() > 4 * STEP
     }
 
     /// For how long every sweeper has been asleep.
@@ -161,7 +166,7 @@ impl<'a> Sweep<'a> {
             let inode = self.inode_at(place);
             progress.in_hand[index].store(inode.map_or(0, |inode| inode.0), SeqCst);
             progress.at[index].store(inode.map_or(0, |inode| inode.0), SeqCst);
-            let has_worked = inode.is_none_or(|inode| (self.work)(inode, place));
+            let has_worked = inode.is_none_or(self.work);
             progress.at[index].store(0, SeqCst);
             if has_worked {
                 progress.done.fetch_add(1, SeqCst);
@@ -220,7 +225,7 @@ mod tests {
         // SAFETY: zero is a valid counter.
         let counter = unsafe { SharedMemory::<AtomicU64>::zeroed() }.unwrap();
         // SAFETY: the children make only plain system calls.
-        let (work, fork) = (|inode, _| work(inode, &counter), || unsafe { libc::fork() });
+        let (work, fork) = (|inode| work(inode, &counter), || unsafe { libc::fork() });
         let (mut sweep, began) = (Sweep::new(board.notices(), &[List::Clean], &work, &fork), now());
         while !sweep.is_done() {
             assert!(began.elapsed() < Duration::from_secs(120), "it is never done");

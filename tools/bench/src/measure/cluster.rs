@@ -118,6 +118,15 @@ impl<'a> Cluster<'a> {
         self.nodes[node].log().matches(allmend_rig::MOUNTED).count()
     }
 
+    /// Waits until its mount answers, which takes a node that has a lease.
+    pub fn wait_for_service(&self, node: usize) -> Result<()> {
+        let (mount, process) = (self.mounts[node].clone(), &self.nodes[node]);
+        let call = thread::spawn(move || rustix::fs::statfs(&mount));
+        let is_served = until(PATIENCE, || call.is_finished()) && call.join().is_ok_and(|it| it.is_ok());
+        ensure!(is_served, "node {node} does not serve its mount: {}", process.last_words());
+        Ok(())
+    }
+
     /// Waits until its supervisor has had more than so many `lives`.
     pub fn wait_for_successor(&self, node: usize, lives: usize) -> Result<()> {
         let process = &self.nodes[node];
@@ -149,6 +158,15 @@ impl<'a> Cluster<'a> {
         self.nodes.iter().for_each(|node| _ = node.wait_for_exit(DYING_MAX));
         troubles.extend(self.fsck().err());
         troubles
+    }
+
+    /// Lets the disk serve so many commands a second. Zero lifts the cap.
+    pub fn cap_disk(&self, commands_per_s: u32) -> Result<()> {
+        let mut command = self.rig.disk_command("faults");
+        command.arg(format!("commands_per_s={commands_per_s}"));
+        let (status, output) = self.rig.run("cap", command, PATIENCE)?;
+        ensure!(status.success(), "--disk-cap cannot cap the disk of this allmend: {}", output.trim());
+        Ok(())
     }
 
     fn fsck(&self) -> Result<()> {

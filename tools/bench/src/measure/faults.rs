@@ -34,13 +34,15 @@ impl Marker {
 pub fn inject(
     cluster: &mut Cluster,
     options: &Options,
-    fault: Fault,
     marks: &Path,
     mut measuring: impl FnMut() -> bool,
 ) -> Result<Option<String>> {
     let (every, mut turns) = (Duration::from_secs(options.every), (0..options.nodes).cycle());
     let (mut due, mut least_bytes) = (Instant::now() + every / 2, 0);
-    while measuring() {
+    for &fault in options.fault.iter().cycle() {
+        if !measuring() {
+            break;
+        }
         let victims: Vec<_> = turns.by_ref().take(options.victims).collect();
         if let Some(percent) = options.fill_journals {
             least_bytes = fill::journals(victims.iter().map(|&node| &cluster.mounts[node]), percent, due)?;
@@ -51,7 +53,8 @@ pub fn inject(
         hit(cluster, &victims, fault, options.down, marks)?;
         due += every;
     }
-    (fault != Fault::Leave).then(|| replays(cluster, least_bytes)).transpose()
+    let has_deaths = options.fault.iter().any(|&fault| fault != Fault::Leave);
+    has_deaths.then(|| replays(cluster, least_bytes)).transpose()
 }
 
 fn hit(
@@ -83,11 +86,10 @@ fn hit(
             victims.iter().for_each(|&node| cluster.nodes[node].signal_node(Signal::CONT));
         }
         return victims.iter().zip(lives).try_for_each(|(&node, lives)| {
-            cluster.wait_for_successor(node, lives)?;
-            // The bench is one job, and cannot be started again. So a mount that has barred it is replaced.
-            if cluster.nodes[node].log().contains("every call of these processes fails") {
-                cluster.restart(node)?;
-                cluster.wait_for_mount(node)?;
+            match fault {
+                // A short pause need not cost the node its place.
+                Fault::Stop => cluster.wait_for_service(node)?,
+                _ => cluster.wait_for_successor(node, lives)?,
             }
             marker.mark("up", node)
         });

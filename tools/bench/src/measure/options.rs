@@ -1,6 +1,6 @@
 //! What a measurement can be asked for.
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -129,17 +129,22 @@ pub struct Options {
     // slows the cluster. Turn it on to predict a real network. See `journal/decisions/hot-directories.md`.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, help_heading = "The cluster")]
     pub(crate) latency: Option<Duration>,
+    /// Let the disk serve only so many commands a second, while the bench is timed.
+    // It shows what an overload does to useful work. Off, since it only slows the cluster. Turn it on after a change to
+    // how nodes read or retry. See `journal/bugs/overload-collapsed-into-repeated-reads.md`.
+    #[arg(long, value_name = "COMMANDS", conflicts_with = "drills", help_heading = "The cluster")]
+    pub(crate) disk_cap: Option<NonZeroU32>,
     /// First preallocate this much of the volume.
     // It shows the speed of a nearly full volume; nothing else is gained. Off, since most volumes have room. Turn
     // it on after a change of allocation. It has no entry in the journal.
     #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u64).range(1..100), help_heading = "The cluster")]
     pub(crate) fill: Option<u64>,
 
-    /// What to do to some nodes, again and again.
+    /// What to do to some nodes, again and again. Several kinds, as in kill,stop,leave, take turns.
     // It gains the waits that a death costs: about 0.7 s after a kill. Off, since they would hide the
     // steady rate. Turn it on after a change of recovery. See `journal/decisions/bench-driver.md`.
-    #[arg(long, help_heading = "Faults")]
-    pub(crate) fault: Option<Fault>,
+    #[arg(long, value_delimiter = ',', help_heading = "Faults")]
+    pub(crate) fault: Vec<Fault>,
     /// How many nodes are hit at once. They are taken in turn.
     #[arg(long, value_name = "N", default_value_t = 2, help_heading = "Faults")]
     pub(crate) victims: usize,
@@ -163,20 +168,23 @@ pub struct Options {
 impl Options {
     pub(crate) fn check(&self) -> Result<()> {
         ensure!(self.nodes > 0 && self.runs > 0, "--nodes and --runs must be above zero");
-        ensure!(self.fault.is_none() || self.victims < self.nodes, "--victims must leave a node alive");
+        ensure!(self.fault.is_empty() || self.victims < self.nodes, "--victims must leave a node alive");
         ensure!(
-            self.fill_journals.is_none() || matches!(self.fault, Some(Fault::Kill | Fault::Stop)),
+            self.fill_journals.is_none() || !(self.fault.is_empty() || self.fault.contains(&Fault::Leave)),
             "--fill-journals needs --fault kill or --fault stop"
         );
         ensure!(
             self.drills.is_empty() || self.nodes >= 2 * self.nodes_in_a_rack(),
             "--drill needs at least two racks of nodes"
         );
-        let only_ours =
-            !self.drills.is_empty() || self.fault.is_some() || self.latency.is_some() || self.fill.is_some();
+        let only_ours = !self.drills.is_empty()
+            || !self.fault.is_empty()
+            || self.latency.is_some()
+            || self.fill.is_some()
+            || self.disk_cap.is_some();
         ensure!(
             !only_ours || self.systems()?.iter().all(|(_, system)| matches!(system, System::Allmend(_))),
-            "--drill, --fault, --latency and --fill cannot be applied to another file system's mounts"
+            "--disk-cap, --drill, --fault, --latency and --fill cannot be applied to another file system's mounts"
         );
         Ok(())
     }

@@ -63,16 +63,18 @@ impl Trial<'_> {
 
         let mut bench = self.start_bench(&cluster.mounts, true)?;
         bench.await_measuring();
+        options.disk_cap.map(|cap| cluster.cap_disk(cap.get())).transpose()?;
         let meter = Meter::start(&cluster);
         let mut measuring = || bench.is_measuring();
-        if let Some(fault) = options.fault {
-            match faults::inject(&mut cluster, options, fault, &self.logs.join("marks"), &mut measuring) {
+        if !options.fault.is_empty() {
+            match faults::inject(&mut cluster, options, &self.logs.join("marks"), &mut measuring) {
                 Ok(replays) => outcome.remarks.extend(replays.map(|text| ("replayed", text))),
                 Err(trouble) => outcome.troubles.push(trouble),
             }
         }
         until(Duration::MAX, || !measuring());
         outcome.remarks.push(("servers", meter.read(&cluster)));
+        options.disk_cap.map(|_| cluster.cap_disk(0)).transpose()?;
         bench.finish(outcome);
         self.interrupt.check()?;
 

@@ -85,6 +85,11 @@ impl Chore {
     }
 }
 
+/// The operations of a whole task, which publishes one frame.
+pub fn operations_per_frame() -> f64 {
+    TASK.iter().map(|chore| chore.mean_operations()).sum()
+}
+
 pub struct Action {
     chore: Chore,
     shot: usize,
@@ -248,7 +253,9 @@ impl Shot {
 
     fn publish(&self, client: &mut Client) -> Outcome {
         let (name, chmod) = (client.dice.below(FRAME_NAMES), client.dice.chance(CHMOD_FRAME));
-        self.frames.publish(client, name, |_| true, chmod)?;
+        if self.frames.publish(client, name, |_| true, chmod)?.is_some() {
+            client.site.recorder.frame_done();
+        }
         let (name, remove) = (client.dice.below(FRAME_NAMES), client.dice.chance(REMOVE_FRAME));
         if remove { self.frames.remove(client, name) } else { Ok(()) }
     }
@@ -266,7 +273,7 @@ impl Workload for Farm {
     }
 
     fn operations_per_step(&self) -> f64 {
-        TASK.iter().map(|chore| chore.mean_operations()).sum::<f64>() / TASK.len() as f64
+        operations_per_frame() / TASK.len() as f64
     }
 
     fn skeleton(&self) -> Vec<String> {

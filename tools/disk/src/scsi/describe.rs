@@ -2,7 +2,7 @@
 
 use allmend_iscsi::wire::framing::SEGMENT_BYTES_MAX;
 use allmend_iscsi::wire::put_number;
-use allmend_iscsi::wire::scsi::{Cdb, Sense, action, op};
+use allmend_iscsi::wire::scsi::{Cdb, HAS_UNIT_RESET, Sense, action, op};
 
 use super::blocks::{UNMAP_RANGES_MAX, UNMAP_SECTORS_MAX};
 use super::{Done, Failure, Outcome};
@@ -79,7 +79,8 @@ fn standard_inquiry(vendor: &[u8; 8], has_alua: bool) -> Vec<u8> {
 /// A page of vital product data, with room left for its header.
 fn product_page(page: u8, serial: u64, faults: &Faults) -> Option<Vec<u8>> {
     const LOCAL_NAME: u64 = 3 << 60;
-    let transfer_sectors_max = SEGMENT_BYTES_MAX as u64 / SECTOR;
+    let transfer_sectors_max =
+        if faults.buffers_like_lio { 8 << 20 } else { SEGMENT_BYTES_MAX as u64 } / SECTOR;
     Some(match page {
         0x00 if faults.declares_volatile_cache => vec![0, 0, 0, 0, 0x00, 0x80, 0x83, 0x86, 0xb0, 0xb1, 0xb2],
         0x00 => vec![0, 0, 0, 0, 0x00, 0x80, 0x83, 0xb0, 0xb1, 0xb2],
@@ -124,6 +125,10 @@ pub(super) fn port_groups(cdb: Cdb, controllers: &[Controller], faults: &Faults)
     let length = data.len() as u64 - 4;
     put_number(&mut data, 0, 4, length);
     Done::giving(data, cdb.field(6, 4))
+}
+
+pub(super) fn task_management(cdb: Cdb, faults: &Faults) -> Done {
+    Done::giving(vec![if faults.refuses_resets { 0 } else { HAS_UNIT_RESET }, 0, 0, 0], cdb.field(6, 4))
 }
 
 pub(super) fn luns(cdb: Cdb) -> Outcome {

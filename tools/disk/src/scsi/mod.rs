@@ -166,6 +166,11 @@ pub(crate) struct Task {
 impl Task {
     pub async fn execute(self, data: Bytes) -> Outcome {
         self.sit_out_stall().await;
+        let queue = self.session.target.take_turn(self.faults.commands_per_s);
+        if !queue.is_zero() {
+            self.tally().queued.add(1);
+            pause(queue).await;
+        }
         let outcome = self.dispatch(data).await;
         let moves_data = matches!(self.cdb.op(), op::READ_16 | op::WRITE_16 | op::COMPARE_AND_WRITE);
         match &outcome {
@@ -235,6 +240,9 @@ impl Task {
                 self.check(Access::Read).and_then(|()| describe::modes(cdb, &self.faults))
             }
             (op::MAINTENANCE_IN, action::REPORT_SUPPORTED_OPERATIONS) => describe::operations(cdb),
+            (op::MAINTENANCE_IN, action::REPORT_TASK_MANAGEMENT) if !self.faults.is_lio() => {
+                Ok(describe::task_management(cdb, &self.faults))
+            }
             (op::MAINTENANCE_IN, action::REPORT_TARGET_PORT_GROUPS) if has_alua => {
                 Ok(describe::port_groups(cdb, controllers, &self.faults))
             }

@@ -3,7 +3,7 @@
 use std::fmt::Debug;
 
 use allmend_env::{Instant, reached, sim};
-use allmend_fs::{Attr, Error, FileKind, Lock, Result};
+use allmend_fs::{Attr, Error, Lock, Result};
 
 use super::Client;
 use crate::history::{Event, Moment, Op};
@@ -68,7 +68,12 @@ impl Client {
             Err(Error::NoSpace) => {
                 reached("a call was told that the volume is full");
                 let free = farm.budget.surely_free_blocks(refunded_blocks);
-                assert!(free == 0, "false ENOSPC: {what:?} was refused with {free} blocks to spare");
+                // Snapshots keep what hogs have given back.
+                let is_kept = farm.album.is_begun() && farm.scenario.free_blocks.is_some();
+                assert!(
+                    free == 0 || is_kept,
+                    "false ENOSPC: {what:?} was refused with {free} blocks to spare"
+                );
             }
             _ => {}
         }
@@ -131,12 +136,7 @@ impl Client {
 
     pub(super) fn saw_attr(&self, span: Span, attr: &Attr) -> Known {
         let known = self.farm.registry.recognise(attr);
-        let seen = file::Op::SeesAttr {
-            size: (attr.kind == FileKind::Regular).then_some(attr.size),
-            permissions: attr.permissions,
-            gid: attr.gid,
-            modified: (attr.kind != FileKind::Directory).then(|| attr.modified.seconds()),
-        };
+        let seen = file::Op::sees(attr);
         // The node's own sweep may delete an unlinked file, which no program could tell.
         let valid_until = if attr.links == 0 { Instant::ZERO } else { attr.valid_until };
         let links = known.plot.map(|plot| Op::Names(plot, names::Op::SeesLinks(known.ident, attr.links)));

@@ -33,7 +33,7 @@ fn any_length() -> u64 {
     length.next_multiple_of(pick(&[1, 1, 1, 512, BLOCK]))
 }
 
-fn xattr_name(number: u8) -> [u8; 6] {
+pub fn xattr_name(number: u8) -> [u8; 6] {
     [b'u', b's', b'e', b'r', b'.', b'0' + number]
 }
 
@@ -304,7 +304,6 @@ impl Client {
         let (op, allocate) = match below(4) {
             0 => (File::Reserve(0), Allocate::Reserve { keep_size: true }),
             1 => (File::Reserve(offset + length), Allocate::Reserve { keep_size: false }),
-            2 => (File::Punch(offset..offset + length), Allocate::Zero { keep_size: true }),
             _ => (File::Punch(offset..offset + length), Allocate::Punch),
         };
         self.farm.budget.charge(length / BLOCK);

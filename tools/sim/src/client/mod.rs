@@ -13,6 +13,8 @@ use allmend_env::{sleep, yield_now};
 use allmend_fs::{Fs, Handle};
 
 pub use self::advisory::LockRequest;
+pub use self::call::is_unanswered;
+pub use self::files::{XATTR_NAMES, xattr_name};
 use crate::dice::{self, below, one_in};
 use crate::farm::Farm;
 use crate::mount::Mount;

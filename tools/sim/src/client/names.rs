@@ -52,9 +52,7 @@ impl Client {
     }
 
     fn spell(&self, place: Place) -> Vec<u8> {
-        let mut name = format!("{}.{}", place.plot, place.number).into_bytes();
-        name.resize(self.farm.scenario.name_bytes, b'_');
-        name
+        self.farm.scenario.spell(place.plot, place.number)
     }
 
     pub(super) async fn lookup(&self, place: Place) -> Option<Known> {

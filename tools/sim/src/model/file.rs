@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
-use allmend_fs::{Error, Seek, SetXattr};
+use allmend_fs::{Attr, Error, FileKind, Seek, SetXattr};
 
 use super::contents::{Contents, Noise, Seen};
 use super::needs::{self, Need};
@@ -60,6 +60,18 @@ pub enum Op {
     SeesGone,
     Confirm,
     Fsync,
+}
+
+impl Op {
+    /// What a look has seen that found `attr`.
+    pub fn sees(attr: &Attr) -> Self {
+        Self::SeesAttr {
+            size: (attr.kind == FileKind::Regular).then_some(attr.size),
+            permissions: attr.permissions,
+            gid: attr.gid,
+            modified: (attr.kind != FileKind::Directory).then(|| attr.modified.seconds()),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

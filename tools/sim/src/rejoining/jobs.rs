@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use allmend_env::{Task, sleep};
+use allmend_fuse::Mappings;
 use allmend_kernel_model::{Credentials, File, Process, Result};
 use libc::{O_CREAT, O_RDONLY, O_RDWR, O_WRONLY};
 use rustix::io::Errno;
@@ -58,11 +59,12 @@ impl Job {
         process.run(process.close(file)).await.map(|()| bytes)
     }
 
-    async fn work(&mut self, name: &str, time: &Cell<u64>) -> Result<()> {
+    async fn work(&mut self, name: &str, time: &Cell<u64>, can_store: bool) -> Result<()> {
         let (process, mut left, mut misled) = (&self.process, Vec::new(), None);
         process.run(process.mkdir(name.into(), 0o755)).await?;
         let (log_name, mut logged) = (format!("{name}/log"), Vec::new());
-        let log = self.open(&log_name, if one_in(4) { O_RDWR } else { O_WRONLY } | O_CREAT).await?;
+        let log =
+            self.open(&log_name, if one_in(4) && can_store { O_RDWR } else { O_WRONLY } | O_CREAT).await?;
         let (clock, asset) = (self.open("clock", O_RDONLY).await?, self.open("asset", O_RDONLY).await?);
         let version = process.run(process.read(&asset, 0, 8)).await?;
         let pages = process.run(process.mmap(&clock)).await?;
@@ -140,7 +142,7 @@ impl Shop {
                 shop.jobs_begun.update(|count| count + 1);
                 let (name, mut job, rejoins) =
                     (format!("job{}", shop.jobs_begun.get()), Job::on(&seat), seat.rejoins.get());
-                let outcome = job.work(&name, &shop.time).await;
+                let outcome = job.work(&name, &shop.time, seat.mappings == Mappings::Writable).await;
                 shop.outcomes.update(|[good, bad]| {
                     [good + u32::from(outcome.is_ok()), bad + u32::from(outcome.is_err())]
                 });

@@ -2,10 +2,12 @@
 //!
 //! Two of five nodes are killed, paused, cut off and upgraded again and again, also while they take over. Their `jobs` end at
 //! their first error. One that has none must have lost nothing and seen nothing old, and only a fault of its own node may fail it.
+//! Not even that may fail one of the `scribes`, who share a log and a directory.
 //!
 //! No watchdog drops pages here, so a successor must find by itself who may have seen an old one.
 
 mod jobs;
+mod scribes;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -20,7 +22,7 @@ use allmend_env::sim::{self, Host, Sim};
 use allmend_env::{self as env, reached, sleep};
 use allmend_fs::{Config, Fs, Plan};
 use allmend_fuse::tables::Tables;
-use allmend_fuse::{Features, Holder, Jobs, Loss, Member, Precautions};
+use allmend_fuse::{Features, Holder, Jobs, Loser, Mappings, Member, Precautions};
 use allmend_iscsi::{Disk, Options};
 use allmend_kernel_model::wire::InHeader;
 use allmend_kernel_model::{Kernel, Release, Settings};
@@ -52,7 +54,7 @@ struct Seat {
     /// Where its kernel and its jobs do.
     programs: Host,
     kernel: Rc<Kernel>,
-    release: Release,
+    mappings: Mappings,
     memory: &'static [AtomicU64],
     precautions: Precautions,
     features: Cell<Option<Features>>,
@@ -81,10 +83,12 @@ pub fn run_rejoining(seed: u64, confirm_within_ms: &[u64]) -> [u32; 2] {
         let shop = jobs::Shop::open(seats[0].clone()).await;
         let busy = [1].into_iter().chain(NODES - VICTIMS..NODES).flat_map(|index| [index; 3]);
         let jobs = Vec::from_iter(busy.map(|index| shop.keep_running_jobs(seats[index].clone())));
+        let scribes = scribes::Scribes::start(&seats).await;
         let others = Vec::from_iter(seats.iter().map(|seat| seat.host));
         join_all(seats[NODES - VICTIMS..].iter().map(|seat| seat.keep_striking(&others, disk_host))).await;
         shop.close();
         join_all(jobs).await;
+        scribes.stop_and_check().await;
         supervisors.iter().for_each(env::Task::abort);
         for seat in &seats {
             seat.told_to_hand_over.notify_one();
@@ -125,7 +129,7 @@ impl Seat {
             host,
             programs,
             kernel,
-            release,
+            mappings: pick(&[Mappings::ReadOnly, Mappings::Writable]),
             memory,
             precautions,
             features,
@@ -164,8 +168,12 @@ impl Seat {
             .ok()?;
         device.resend();
         let mount = Mount::new(0, self.host);
-        let machine =
-            Machine::new(Default::default(), &mount, &fs, (self.programs, self.kernel.clone(), self.release));
+        let machine = Machine::new(
+            Default::default(),
+            &mount,
+            &fs,
+            (self.programs, self.kernel.clone(), self.mappings),
+        );
         let (adapter, features) = machine.adapt(&fs, earlier);
         self.features.set(Some(features));
         let held = Vec::from_iter(std::iter::from_fn(|| device.try_read()));
@@ -247,10 +255,10 @@ impl Jobs for Barred {
         Member { thread, group: thread }
     }
 
-    fn bar(&self, losers: Vec<(Member, Loss)>) -> LocalBoxFuture<'_, Result<(), String>> {
+    fn end(&self, losers: Vec<Loser>) -> LocalBoxFuture<'_, Result<(), String>> {
         reached("a job was barred");
-        assert!(losers.iter().all(|(loser, _)| loser.thread != 0), "a loser is not known");
-        self.0.borrow_mut().extend(losers.iter().map(|(loser, _)| loser.thread));
+        assert!(losers.iter().all(|loser| loser.member.thread != 0), "a loser is not known");
+        self.0.borrow_mut().extend(losers.iter().map(|loser| loser.member.thread));
         Box::pin(ready(Ok(())))
     }
 

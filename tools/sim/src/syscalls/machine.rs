@@ -2,7 +2,7 @@
 
 mod callers;
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::ops::Range;
@@ -32,7 +32,8 @@ use crate::mount::Mount;
 pub struct Machine {
     pub(super) mount: Rc<Mount>,
     pub(super) kernel: Rc<Kernel>,
-    pub(super) release: Release,
+    mappings: Mappings,
+    pub(super) has_writable_mappings: Cell<bool>,
     /// Where the kernel and the programs run. It has the node's clock, and none of its faults.
     pub(super) host: Host,
     device: Device,
@@ -43,7 +44,7 @@ pub struct Machine {
     /// The threads that have made the node's own calls.
     own_threads: RefCell<BTreeSet<u32>>,
     own_stats: RefCell<BTreeSet<u32>>,
-    /// The directories that the watchdog knows of.
+    /// The inodes whose attributes the watchdog is to expire.
     gates: RefCell<Vec<Weak<NodeId>>>,
     awaits_quiet: bool,
 }
@@ -56,10 +57,11 @@ impl Machine {
             Ipv4Addr::from_bits(0x0a03_0000 + mount.number as u32).into(),
         );
         host.copy_clock(mount.host);
-        let settings = farm.scenario.workload.as_ref().expect("there are programs").draw_kernel();
-        tracing::info!("mount {} has a kernel with {settings:?}", mount.number);
-        let (release, kernel) = (settings.release, Kernel::mount(host, settings));
-        let machine = Self::new(Rc::downgrade(farm), mount, fs, (host, kernel, release));
+        let workload = farm.scenario.workload.as_ref().expect("there are programs");
+        let (settings, mappings) = (workload.draw_kernel(), workload.draw_mappings());
+        tracing::info!("mount {} has a kernel with {settings:?}, and mappings {mappings:?}", mount.number);
+        let kernel = Kernel::mount(host, settings);
+        let machine = Self::new(Rc::downgrade(farm), mount, fs, (host, kernel, mappings));
         let device = machine.device.clone();
         env::at_process_exit(move || device.abort());
         machine.serve(machine.adapt(fs, None).0);
@@ -71,13 +73,14 @@ impl Machine {
         farm: Weak<Farm>,
         mount: &Rc<Mount>,
         fs: &Fs,
-        (host, kernel, release): (Host, Rc<Kernel>, Release),
+        (host, kernel, mappings): (Host, Rc<Kernel>, Mappings),
     ) -> Rc<Self> {
         Rc::new(Self {
             mount: mount.clone(),
             device: kernel.device(),
             kernel,
-            release,
+            mappings,
+            has_writable_mappings: Cell::new(false),
             host,
             farm,
             adapter: OnceCell::new(),
@@ -93,10 +96,13 @@ impl Machine {
     pub fn adapt(self: &Rc<Self>, fs: &Rc<Fs>, earlier: Option<Features>) -> (Rc<Adapter>, Features) {
         let features = earlier.unwrap_or_else(|| {
             let init = self.device.try_read().expect("the kernel starts the connection");
-            let terms = Terms { oldest_kernel: false, mappings: Mappings::AsOffered };
-            allmend_fuse::handshake(&**self, &init, terms).expect("the kernel is new enough")
+            let terms = Terms { oldest_kernel: false, mappings: self.mappings };
+            let agreed = allmend_fuse::handshake(&**self, &init, terms).expect("the kernel is new enough");
+            allmend_fuse::Features { tells_of_syncs: true, ..agreed }
         });
+        self.has_writable_mappings.set(features.maps_direct_files);
         let adapter = Adapter::new(fs.clone(), self.clone(), features);
+        adapter.buffer_changes();
         self.adapter.get_or_init(|| Rc::downgrade(&adapter));
         (adapter, features)
     }
@@ -127,7 +133,7 @@ impl Machine {
         self.device.abort();
         let adapter = self.adapter();
         adapter.unmounted();
-        adapter.close().await;
+        adapter.close(&|| {}).await;
     }
 
     pub(super) fn file_of(&self, nodeid: u64) -> FileId {
@@ -172,7 +178,7 @@ impl Machine {
         }
     }
 
-    /// What the watchdog does to directories, whenever the lease ends.
+    /// What the watchdog does to attributes, whenever the lease ends.
     async fn close_gates(self: Rc<Self>, mut lease_end: tokio::sync::watch::Receiver<env::Instant>) {
         loop {
             let end = *lease_end.borrow_and_update();
@@ -264,6 +270,11 @@ impl allmend_fuse::Kernel for Machine {
         outcome.boxed_local()
     }
 
+    // The model shows no program's path.
+    fn repeater(&self, _: [Vec<Bytes>; 2], _: bool) -> LocalBoxFuture<'static, Option<Walker>> {
+        Box::pin(async { None })
+    }
+
     fn walker(&self, names: Vec<Bytes>) -> LocalBoxFuture<'static, Option<Walker>> {
         let (process, host) = (self.kernel.process(allmend_kernel_model::Credentials::default()), self.host);
         let (thread, path) = (process.pid(), String::from_utf8_lossy(&names.join(&b'/')).into_owned());
@@ -303,7 +314,7 @@ impl allmend_fuse::Kernel for Machine {
             .boxed_local()
     }
 
-    fn rights_of(&self, inode: NodeId, _: bool) -> LocalBoxFuture<'static, Option<Rights>> {
+    fn rights_of(&self, inode: NodeId) -> LocalBoxFuture<'static, Option<Rights>> {
         self.own_call(async move |own| own.stat_by_handle(inode.0, false).await)
             .map(|(_, attr)| attr.map(|it| Rights { mode: it.mode, uid: it.uid, gid: it.gid }))
             .boxed_local()
@@ -359,7 +370,7 @@ impl allmend_fuse::Kernel for Machine {
         std::time::Duration::from_millis(20)
     }
 
-    fn review(&self, _inodes: Vec<NodeId>) -> LocalBoxFuture<'static, Option<Vec<Option<Rights>>>> {
+    fn review(&self, _inodes: Vec<NodeId>) -> LocalBoxFuture<'static, Option<allmend_fuse::Review>> {
         Box::pin(async { None })
     }
 
@@ -371,8 +382,6 @@ impl allmend_fuse::Kernel for Machine {
         false
     }
 
-    fn note_probe(&self, _thread: u32, _ino: u64) {}
-
     fn times_requests_out(&self) -> bool {
         false
     }
@@ -381,8 +390,16 @@ impl allmend_fuse::Kernel for Machine {
         false
     }
 
-    fn passes_on_syncs(&self) -> bool {
-        true
+    fn habits(&self) -> allmend_fuse::Habits {
+        allmend_fuse::Habits {
+            copies_raise_size: self.kernel.since(Release(6, 6)),
+            drops_after_write_back: self.kernel.since(Release(6, 16)),
+            splices_hold_pages: true,
+            notifications_await_lock: true,
+            resends_requests: true,
+            rings_move_position: true,
+            direct_rings_move_position: true,
+        }
     }
 
     fn learn_generations(&self, _of: Generations) {}
@@ -430,6 +447,10 @@ impl allmend_fuse::Kernel for Machine {
 }
 
 impl allmend_fuse::Watchdog for Machine {
+    fn post_grant(&self, inode: NodeId) -> Option<Posted> {
+        self.post_gate(inode)
+    }
+
     fn post_gate(&self, dir: NodeId) -> Option<Posted> {
         let place = Rc::new(dir);
         let mut gates = self.gates.borrow_mut();
@@ -444,15 +465,11 @@ impl allmend_fuse::Watchdog for Machine {
         true
     }
 
-    fn post_pages(&self, _inode: NodeId, _may_be_dirtied: bool) -> Option<Posted> {
+    fn post_pages(&self, _inode: NodeId, _kind: allmend_fuse::PageKind) -> Option<Posted> {
         None
     }
 
-    fn post(&self, _inode: NodeId) -> Option<Posted> {
-        None
-    }
-
-    fn post_end(&self, _inode: NodeId, _size: u64) -> Option<Posted> {
+    fn post(&self, _inode: NodeId, _user: Option<allmend_fuse::User>) -> Option<Posted> {
         None
     }
 

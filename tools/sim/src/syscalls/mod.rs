@@ -46,10 +46,12 @@ const SECTOR: u64 = 512;
 
 /// Whether the environment variable `ALLMEND_SIM` has this word. `hot` draws only programs that share one or two files
 /// on kernels that often preempt, `new` only Linux 6.6 and later, and `newest` 6.18 and later. `splits` turns
-/// `splits_reads` on, and `stalls` keeps threads off the processor for longer than a node waits for them.
-// All five are off, so that a campaign draws every kind of program and kernel, and fails only for what can be
+/// `splits_splices` on, and `stalls` keeps threads off the processor for longer than a node waits for them. `cached`
+/// gives no mount writable mappings.
+// All six are off, so that a campaign draws every kind of program and kernel, and fails only for what can be
 // mended. Turn `hot`, `new` and `stalls` on after a change of `fuse/src/cache`: together they failed 2 seeds of
 // 1,500 for `journal/bugs/a-thread-that-runs-late-undoes-news.md`. Turn `newest` on for code that needs that kernel,
+// `cached` after a change of `fuse/src/cache/reading.rs`,
 // and `splits` to see `journal/bugs/reads-gave-zeros-past-the-end.md`. What each gains alone was not measured.
 pub fn is_asked(word: &str) -> bool {
     static WORDS: std::sync::LazyLock<String> =

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use allmend_env::{sim, sleep, yield_now};
 use allmend_kernel_model::{
-    BusError, Change, Credentials, File, Found, Mapping, PAGE, Path, Process, Release, Result,
+    BusError, Change, Credentials, File, Found, Mapping, PAGE, Path, Process, Result,
 };
 use libc::{O_CREAT, O_DIRECTORY, O_EXCL, O_RDONLY, O_TRUNC, O_WRONLY};
 use rustix::io::Errno;
@@ -560,7 +560,7 @@ impl Program {
             is_relative: places.iter().any(|place| place.from.is_some()),
             sent_change: !was_dead && (trail.sent_change || places.is_empty()),
             is_unasked: !trail.sent_change,
-            can_map: machine.release >= Release(6, 6),
+            can_map: machine.has_writable_mappings.get() || file.is_some_and(|it| !it.is_writable()),
             had_lease,
             may_lack_stores,
             has_stopped: machine.has_stopped(),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use allmend_fuse::Mappings;
 use allmend_kernel_model::{File, Release, Settings};
 use libc::{O_APPEND, O_RDONLY, O_RDWR, O_WRONLY};
 
@@ -110,6 +111,7 @@ impl Workload {
         let releases = &RELEASES[if super::is_asked("new") { 2 } else { 0 }..];
         let releases = if super::is_asked("newest") { &RELEASES[4..] } else { releases };
         let (has_stores, has_rights) = (!is_about_names && (one_in(2) || is_hot && one_in(2)), one_in(3));
+        let has_stores = has_stores && !super::is_asked("cached");
         let (for_names, for_data) = if is_about_names { (10, 1) } else { (pick(&[0, 1]), 5) };
         let groups: [(u64, &[(u64, Activity)]); 6] = [
             (for_names, &names),
@@ -141,6 +143,12 @@ impl Workload {
         }
     }
 
+    /// Both kinds of mount meet in one cluster. A kernel before Linux 6.6 offers no writable mappings.
+    pub fn draw_mappings(&self) -> Mappings {
+        let is_writable = self.has_stores != one_in(6) && !super::is_asked("cached");
+        if is_writable { Mappings::AsOffered } else { Mappings::ReadOnly }
+    }
+
     pub fn draw_kernel(&self) -> Settings {
         let stalls = super::is_asked("stalls");
         Settings {
@@ -148,7 +156,7 @@ impl Workload {
             preempt_one_in: if stalls { 30 } else { self.preempt_one_in },
             preempt_max: if stalls { Duration::from_secs(3) } else { self.preempt_max },
             tears_attributes: true,
-            splits_reads: super::is_asked("splits"),
+            splits_splices: super::is_asked("splits"),
             ..Settings::idle(pick(&self.releases), false)
         }
     }

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 
 use super::{RECOVERY_LIMIT, quote};
 use crate::figure::{BYSTANDER_TIME, Figure};
-use crate::history::{Answer, Call, Chore, Object, Op};
+use crate::history::{Answer, Call, Chore, Object, Op, Via};
 use crate::load::DEAD_MOUNT_ERRNOS;
 use crate::promise::Promise;
 use crate::report::Report;
@@ -61,7 +61,17 @@ pub fn check(op: &Op, timeline: &Timeline, told: &mut Told, report: &mut Report)
     if let (Answer::Failed(errno), true) = (&op.answer, life.crashed_by(op.end)) {
         // ENOSPC has been judged above.
         let is_due = DEAD_MOUNT_ERRNOS.iter().any(|due| due.raw_os_error() == *errno);
-        judge(Promise::DeadMountErrno, is_due || *errno == libc::ENOSPC);
+        // The read gate has no other error for a read that was waiting there.
+        let is_denied = *errno == libc::EPERM
+            && !matches!(op.call, Call::Get(Via::Stat) | Call::Read(Via::Stat))
+            && matches!(
+                op.call,
+                Call::Get(_)
+                    | Call::Read(_)
+                    | Call::Verify(_)
+                    | Call::Chore(Chore::Read | Chore::Map | Chore::Probe(_))
+            );
+        judge(Promise::DeadMountErrno, is_due || is_denied || *errno == libc::ENOSPC);
     }
     if needs_no_space(op.call) && timeline.touches(op.start, op.end, |is| is == Condition::Full) {
         judge(Promise::DeletingWorks, op.answer != Answer::Failed(libc::ENOSPC));

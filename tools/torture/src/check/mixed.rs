@@ -1,13 +1,12 @@
-//! Judges a read that shows parts of several overwrites.
+//! Judges a read that shows parts of several overwrites, and any cached read of an overwritten file.
 //!
 //! It may, if it overlapped a write or a crash tore one. But each part must come from a write that had begun,
 //! and that no later write had replaced for good before the read began.
 
 use rustc_hash::FxHashMap;
 
-use super::{RECOVERY_LIMIT, may_be_lost, quote};
-use crate::history::{Answer, Call, Op, Via};
-use crate::promise::Promise;
+use super::{landed, may_be_lost, quote};
+use crate::history::{Answer, Call, Op};
 use crate::report::Report;
 use crate::timeline::Timeline;
 
@@ -20,15 +19,16 @@ pub fn check(ops: &[Op], timeline: &Timeline, report: &mut Report) {
     let is_lasting =
         |op: &&Op| matches!(op.call, Call::Set(_)) && op.answer == Answer::Done && !may_be_lost(op, timeline);
     for (index, read) in ops.iter().enumerate() {
-        let (Call::Mixed(via), Answer::Pieces(stamps)) = (read.call, &read.answer) else { continue };
+        let (via, stamps) = match (read.call, &read.answer) {
+            (Call::Mixed(via), Answer::Pieces(stamps)) => (via, &stamps[..]),
+            (Call::Get(via), Answer::Value(stamp)) if via.is_cached() => (via, std::slice::from_ref(stamp)),
+            _ => continue,
+        };
         let latest = ops[..index].iter().rev().filter(is_lasting).find(|write| write.end < read.start);
         let is_possible = |write: &&Op| {
-            // A write that failed may land until its node is recovered.
-            let recovered = timeline.life(write.life).recovered.unwrap_or(write.end + RECOVERY_LIMIT);
-            let landed = if write.failed() { write.end.max(recovered) } else { write.end };
-            write.start <= read.end && latest.is_none_or(|latest| latest.start <= landed)
+            write.start <= read.end && latest.is_none_or(|latest| latest.start <= landed(write, timeline))
         };
-        let promise = if via == Via::Open { Promise::FreshOpen } else { Promise::FreshDescriptor };
+        let promise = via.promise();
         match stamps.iter().find(|stamp| !writes.get(stamp).is_some_and(is_possible)) {
             None => report.kept(promise),
             Some(stamp) => {

@@ -1,5 +1,6 @@
 //! Judges a recorded run. It reads only the record, so a kept run can be judged again.
 
+mod cached;
 mod call;
 #[cfg(test)]
 mod exhaustive;
@@ -67,13 +68,19 @@ fn check_ops(ops: &[Op], timeline: &Timeline, report: &mut Report) {
     for ops in ops.chunk_by(|a, b| a.object == b.object) {
         match ops[0].object {
             Object::Note(_) => note::check(ops, timeline, report),
-            Object::Head(_) => {
-                object::check(ops, timeline, report);
+            Object::Head(_) | Object::Tail(_) | Object::Grown(_) => {
                 mixed::check(ops, timeline, report);
+                object::check(&cached::check(ops, timeline, report), timeline, report);
             }
             _ => object::check(ops, timeline, report),
         }
     }
+}
+
+/// By when a change has taken effect, if it ever does. One that failed may land until its node is recovered.
+fn landed(change: &Op, timeline: &Timeline) -> Micros {
+    let recovered = || timeline.life(change.life).recovered.unwrap_or(change.end + RECOVERY_LIMIT);
+    if change.failed() { change.end.max(recovered()) } else { change.end }
 }
 
 /// Whether a crash may undo this change, provided that no other node saw it.

@@ -7,7 +7,7 @@ use super::model::State;
 use super::order::{self, Outcome};
 use super::{is_overdue, may_be_lost, quote};
 use crate::figure::Figure;
-use crate::history::{Answer, Call, MIXED, NOTHING, Object, Onto, Op, SHORT, Via};
+use crate::history::{Answer, Call, MIXED, NOTHING, Object, Onto, Op, SHORT};
 use crate::promise::Promise;
 use crate::report::Report;
 use crate::timeline::{Micros, Timeline};
@@ -147,6 +147,8 @@ fn bound_to_an_order<'a>(ops: &'a [Op], timeline: &Timeline) -> Vec<&'a Op> {
         (call, Answer::Failed(_)) if call.mutates() => {
             timeline.life(op.life).exited.is_none_or(|exited| op.start <= exited)
         }
+        // What is left of these lies where no change was under way.
+        (Call::ReadFirst { via, .. }, _) if via.is_cached() => true,
         // Linux reads page by page, with no lock against a truncate or a write.
         (Call::Read(_) | Call::ReadFirst { .. }, Answer::Pieces(pieces)) => {
             !(reshapes.overlap(op) || pieces.last() == Some(&SHORT) && appends.overlap(op))
@@ -197,11 +199,7 @@ fn coherence_promise(op: &Op) -> Promise {
         Call::Pass => Promise::FreshPermission,
         Call::Count => Promise::FreshLinkCount,
         Call::Lookup { .. } if matches!(op.object, Object::Directories(_)) => Promise::FreshPath,
-        Call::Get(via) | Call::Size(via) | Call::Read(via) | Call::ReadFirst { via, .. } => match via {
-            Via::Open => Promise::FreshOpen,
-            Via::Descriptor => Promise::FreshDescriptor,
-            Via::Stat => Promise::FreshStat,
-        },
+        Call::Get(via) | Call::Size(via) | Call::Read(via) | Call::ReadFirst { via, .. } => via.promise(),
         Call::Lookup { .. } => Promise::FreshName,
         Call::Listed { .. } => Promise::FreshListing,
         _ if matches!(op.object, Object::Lock(_)) => Promise::OneHolder,

@@ -318,6 +318,10 @@ fn a_crash_excuses_only_the_errors_of_a_dead_mount() {
     let fails = |errno| on(WORD).crash(0, 10, 1000).at(0, 20, GET, Failed(errno));
     fails(libc::ENOTCONN).keeps(DeadMountErrno);
     fails(libc::ESTALE).breaks(DeadMountErrno);
+    fails(libc::EPERM).keeps(DeadMountErrno);
+    for call in [Get(Via::Stat), Chore(Chore::Write), Chore(Chore::Open)] {
+        on(WORD).crash(0, 10, 1000).at(0, 20, call, Failed(libc::EPERM)).breaks(DeadMountErrno);
+    }
 }
 
 #[test]
@@ -445,4 +449,51 @@ fn a_clean_unmount_may_lose_nothing() {
     story.timeline.lives[0].troubled = Some(5 * MILLI);
     story.at(1, 1000, GET, Value(5)).keeps(LeavesNothingBehind);
     story.at(1, 1000, GET, Value(0)).breaks(LeavesNothingBehind);
+}
+
+const CACHED: Via = Via::CachedDescriptor;
+
+#[test]
+fn only_a_cached_read_may_show_the_old_bytes_of_a_write_under_way_that_has_been_seen() {
+    let story = on(WORD).at(0, 0, Set(4), Done).at(0, 5, Set(5), Done).during(0, 10, 50, Set(6), Done);
+    let story = story.at(1, 20, GET, Value(6)).at(0, 70, Set(7), Done);
+    story.at(2, 30, Get(Via::Descriptor), Value(5)).breaks(FreshDescriptor);
+    story.at(2, 30, Get(CACHED), Value(5)).keeps(FreshDescriptor);
+    story.at(2, 30, Mixed(CACHED), Pieces(vec![5, 6])).keeps(FreshDescriptor);
+    for wrong in [0, 4, 7, 9] {
+        story.at(2, 30, Get(CACHED), Value(wrong)).breaks(FreshDescriptor);
+        story.at(2, 30, Mixed(CACHED), Pieces(vec![wrong, 6])).breaks(FreshDescriptor);
+    }
+    story.at(2, 60, Get(CACHED), Value(5)).breaks(FreshDescriptor);
+}
+
+#[test]
+fn a_cached_read_beside_an_append_has_every_earlier_one() {
+    let story =
+        on(FILE).at(0, 0, Append(4), Done).at(0, 5, Append(5), Done).during(0, 10, 50, Append(6), Done);
+    let read = |pieces: &[u32]| {
+        story.at(1, 20, READ, Pieces(vec![4, 5, 6])).at(2, 30, Read(CACHED), Pieces(pieces.into()))
+    };
+    read(&[4, 5]).keeps(FreshDescriptor);
+    read(&[4, 5, 6]).keeps(FreshDescriptor);
+    read(&[4]).breaks(FreshDescriptor);
+    read(&[4, 5, 0]).breaks(NoUnwritten);
+    read(&[4, 6]).breaks(NoUnwritten);
+}
+
+#[test]
+fn a_cached_read_beside_a_save_may_mix_both_versions_and_no_other() {
+    let emptied = Truncate { pieces: 0 };
+    let story = on(FILE).at(0, 0, Append(3), Done).at(0, 5, emptied, Done);
+    let story = story.at(0, 10, Append(4), Done).at(0, 15, Append(5), Done);
+    let story = story.at(0, 30, emptied, Done).at(0, 35, Append(6), Done).at(0, 40, Append(7), Done);
+    let read = |pieces: &[u32]| {
+        story.during(1, 20, 50, Read(CACHED), Pieces(pieces.into())).at(0, 60, Append(8), Done)
+    };
+    read(&[4, 7]).keeps(FreshDescriptor);
+    read(&[]).keeps(FreshDescriptor);
+    read(&[3, 7]).breaks(FreshDescriptor);
+    read(&[4, 0]).breaks(NoUnwritten);
+    read(&[6, 7, 8]).breaks(NoUnwritten);
+    story.at(1, 50, Read(CACHED), Pieces(vec![4, 7])).breaks(FreshDescriptor);
 }

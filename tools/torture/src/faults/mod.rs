@@ -9,8 +9,10 @@ mod cut;
 mod failover;
 mod full;
 mod grow;
+mod luns;
 mod pause;
 mod quota;
+mod snapshots;
 mod trash;
 
 use std::ops::Range;
@@ -83,6 +85,10 @@ pub enum Fault {
     Recount,
     /// kill a node while all remove a tree that has a trash, and another while it restores that
     Undelete,
+    /// add the last LUN, while nodes, a LUN or the command are killed
+    AddLun,
+    /// stop a node until it has been fenced, while one LUN holds the writes that it has accepted
+    HeldWrite,
 }
 
 impl Fault {
@@ -112,7 +118,8 @@ impl Fault {
             Self::Fence => vec![Durable, Recovered, FencedCannotWrite, FencedStops],
             Self::Full => vec![HonestEnospc, DeletingWorks, Recovered],
             Self::Brim => vec![HonestEnospc, DeletingWorks, SetAsideIsThere, Recovered],
-            Self::Grow => vec![Grows],
+            Self::Grow | Self::AddLun => vec![Grows],
+            Self::HeldWrite => vec![Durable, Recovered],
             Self::Failover | Self::SlowFailover => vec![],
             Self::DeadlyFailover => vec![Durable, Recovered],
             Self::Overrun => vec![QuotaHolds, Recovered],
@@ -167,8 +174,16 @@ pub fn inject(rig: &mut Rig, end: Micros) -> Result<()> {
 fn inject_one(rig: &mut Rig, fault: Fault, seed: u64) -> Result<()> {
     let (mut rng, mut mounts) = (SmallRng::seed_from_u64(seed), rig.mounts());
     mounts.shuffle(&mut rng);
+    if rig.options.luns > 1 {
+        rig.lun = rng.random_range(0..rig.options.luns);
+        rig.say(&format!("the disk is now LUN {}", rig.lun));
+    }
+    // These check promises that hold only without snapshots.
+    let has_snapshots = rig.options.snapshots && !matches!(fault, Fault::Full | Fault::Brim);
+    let pending = has_snapshots.then(|| rig.snapshot_before_fault(&mounts)).transpose()?;
     rig.timeline.faults.push((rig.clock.now(), fault.name()));
-    Nemesis { rig, rng, mounts }.inject(fault)
+    Nemesis { rig, rng, mounts }.inject(fault)?;
+    pending.map_or(Ok(()), |pending| rig.check_snapshot(pending))
 }
 
 fn is_calm(rig: &Rig) -> bool {
@@ -197,6 +212,8 @@ impl Nemesis<'_> {
             Fault::Fence => self.fence(),
             Fault::Brim => self.brim(),
             Fault::Grow => self.grow(),
+            Fault::AddLun => self.add_lun(),
+            Fault::HeldWrite => self.held_write(),
             Fault::Overrun => self.overrun(),
             Fault::Recount => self.recount(),
             Fault::Undelete => self.undelete(),

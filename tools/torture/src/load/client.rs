@@ -250,8 +250,12 @@ impl Client {
     }
 
     /// What another node's syncs are recorded as, through a descriptor that it opens now, of a file that this client maps.
+    /// Only the death of a node that takes stores may fail one.
     pub fn sync_beside(&self) -> Chore {
-        Chore::SyncBeside { mapper: self.life, opened: self.load.clock.now() }
+        match self.takes_stores {
+            true => Chore::SyncBeside { mapper: self.life, opened: self.load.clock.now() },
+            false => Chore::Sync,
+        }
     }
 
     /// The most that a descriptor may do which is to be mapped shared.
@@ -262,12 +266,6 @@ impl Client {
     /// A descriptor for reading and writing `path`, from an earlier visit if there is one.
     pub fn held(&mut self, path: &str) -> Step<Arc<File>> {
         self.held_as(path, OFlags::RDWR)
-    }
-
-    /// A held descriptor for reading `path`, which one `way` in four may also write. A file system may cache
-    /// for one kind of descriptor and not for the other.
-    pub fn held_reader(&mut self, path: &str, way: u32) -> Step<Arc<File>> {
-        self.held_as(path, if way % 16 < 4 { OFlags::RDWR } else { OFlags::RDONLY })
     }
 
     pub fn held_as(&mut self, path: &str, access: OFlags) -> Step<Arc<File>> {

@@ -3,6 +3,7 @@
 //! A file is a row of equal pieces, each one write or a hole. No piece is ever overwritten, since a crash may
 //! tear an overwrite but never an extension.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 
@@ -10,9 +11,9 @@ use rand::Rng;
 use rustix::fs::{AtFlags, OFlags, StatxFlags, statx};
 
 use super::client::{Client, Step};
-use super::posix::{death_after, failed, open_at, read_once, stat_at, write_once};
+use super::posix::{death_after, failed, open_at, read_once, reader_for, stat_at, write_once};
 use crate::history::{Answer, Call, MIXED, NOTHING, Object, SHORT, Stamp, Via};
-use crate::pattern::{Family, Pattern};
+use crate::pattern::{Family, Pattern, stamp_of};
 
 /// Pieces of the first three sizes straddle pages. The kernel splits a positioned write of such a piece in
 /// two, so those files are logs: only appended to and emptied.
@@ -70,7 +71,7 @@ impl Grown {
 
     /// Reads the file with one call. A mount that dies under it ends it at a page, short of the size that the
     /// kernel itself has, and leaves the error for the next read. A stale answer would agree with that size.
-    fn read(self, file: &File) -> io::Result<Reading> {
+    fn read(self, file: &File, via: Via) -> io::Result<Reading> {
         let bytes = read_once(file, READ_LIMIT_PIECES * self.piece_bytes())?;
         let known = || statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE);
         let authors = || bytes.chunks(self.piece_bytes()).map(|piece| self.pattern().author(piece)).collect();
@@ -81,13 +82,33 @@ impl Grown {
         {
             return Ok(Reading::CutShort(authors, error));
         }
-        Ok(Reading::Whole(self.pieces(&bytes)))
+        Ok(match self.pieces(&bytes) {
+            Answer::Pieces(pieces)
+                if via.is_cached() && (pieces.contains(&MIXED) || pieces.contains(&SHORT)) =>
+            {
+                Reading::Blend(self.unblend(&bytes))
+            }
+            answer => Reading::Whole(answer),
+        })
+    }
+
+    /// Rows of whole pieces that between them have every word of `bytes`, and its end.
+    fn unblend(self, bytes: &[u8]) -> Vec<Vec<Stamp>> {
+        let authors_of =
+            |piece: &[u8]| Vec::from_iter(BTreeSet::from_iter(piece.as_chunks().0.iter().map(stamp_of)));
+        let authors = Vec::from_iter(bytes.chunks(self.piece_bytes()).map(authors_of));
+        let row = |number: usize| Vec::from_iter(authors.iter().map(|all| all[number % all.len()]));
+        let mut rows = Vec::from_iter((0..authors.iter().map(Vec::len).max().unwrap_or(1)).map(row));
+        rows.push(rows[0][..bytes.len() / self.piece_bytes()].into());
+        rows
     }
 }
 
 /// What came of a read.
 enum Reading {
     Whole(Answer),
+    /// A cached read in which some piece is not one whole write. Each of these rows is judged as a read of its own.
+    Blend(Vec<Vec<Stamp>>),
     /// Who wrote each piece that it reached, and how the mount then failed.
     CutShort(Vec<Stamp>, io::Error),
 }
@@ -131,13 +152,13 @@ impl Client {
 
     pub fn read_grown(&mut self, index: u32, way: u32) -> Step {
         let (grown, object, root) = (Grown(index), Object::Grown(index), self.root.clone());
-        let path = grown.path();
+        let (path, (flags, via)) = (grown.path(), reader_for(way, way.is_multiple_of(2)));
         match way % 4 {
             0 | 2 => {
-                let file = self.held_reader(&path, way)?;
-                self.read_pieces(object, Via::Descriptor, || grown.read(&file))
+                let file = self.held_as(&path, flags)?;
+                self.read_pieces(object, via, || grown.read(&file, via))
             }
-            1 => self.read_pieces(object, Via::Open, || grown.read(&open_at(&root, &path, OFlags::RDONLY)?)),
+            1 => self.read_pieces(object, via, || grown.read(&open_at(&root, &path, flags)?, via)),
             _ => self.call(object, Call::Size(Via::Stat), || Ok(grown.size(stat_at(&root, &path)?.st_size))),
         }
         .map(drop)
@@ -152,6 +173,12 @@ impl Client {
         let (reading, span) = self.timed(read);
         let answer = match reading {
             Ok(Reading::Whole(answer)) => answer,
+            Ok(Reading::Blend(mut rows)) => {
+                for row in rows.split_off(1) {
+                    self.record(object, Call::Read(via), span, Answer::Pieces(row))?;
+                }
+                Answer::Pieces(rows.remove(0))
+            }
             // The part that a dying mount returned must be as fresh as any other.
             Ok(Reading::CutShort(authors, error)) => {
                 let call = Call::ReadFirst { via, pieces: authors.len() as u32 };
@@ -162,4 +189,11 @@ impl Client {
         };
         self.record(object, Call::Read(via), span, answer)
     }
+}
+
+#[test]
+fn a_blend_keeps_each_author_of_a_piece_and_its_early_end() {
+    let fill = |stamp| Grown(0).pattern().fill(stamp, 40);
+    let bytes = [&fill(5)[..], &fill(6)[..16], &[0; 24], &fill(7)[..8]].concat();
+    assert_eq!(Grown(0).unblend(&bytes), [vec![5, NOTHING, 7], vec![5, 6, 7], vec![5, NOTHING]]);
 }

@@ -9,8 +9,8 @@ use std::os::unix::fs::FileExt;
 use rustix::fs::OFlags;
 
 use super::client::{Client, Step};
-use super::posix::{failed, open_at, read_part, times};
-use crate::history::{Answer, Call, Chore, MIXED, Object, Via};
+use super::posix::{failed, open_at, read_part, reader_for, times};
+use crate::history::{Answer, Call, Chore, MIXED, Object};
 use crate::pattern::{Family, Pattern, stamp_of};
 
 /// From a size that fits in an inode to one that takes many pages.
@@ -53,10 +53,11 @@ impl Client {
 
     pub fn read_overwritten(&mut self, index: u32, way: u32) -> Step {
         let (path, size, root) = (path(index), size_bytes(index), self.root.clone());
-        let held = if way.is_multiple_of(2) { Some(self.held_reader(&path, way)?) } else { None };
+        let (flags, via) = reader_for(way, way.is_multiple_of(2));
+        let held = if way.is_multiple_of(2) { Some(self.held_as(&path, flags)?) } else { None };
         let (result, span) = self.timed(|| match &held {
             Some(file) => read_part(file, size, pattern(index)),
-            None => read_part(&open_at(&root, &path, OFlags::RDONLY)?, size, pattern(index)),
+            None => read_part(&open_at(&root, &path, flags)?, size, pattern(index)),
         });
         let mut mixed = None;
         let [head, tail] = match result.map(|(bytes, death)| (pattern(index).author(&bytes), bytes, death)) {
@@ -74,7 +75,6 @@ impl Client {
             }
             Err(error) => [failed(&error), failed(&error)],
         };
-        let via = if held.is_some() { Via::Descriptor } else { Via::Open };
         self.record(Object::Head(index), Call::Get(via), span, head)?;
         if let Some(stamps) = mixed {
             self.record(Object::Head(index), Call::Mixed(via), span, Answer::Pieces(Vec::from_iter(stamps)))?;

@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use rustix::fs::{AtFlags, Mode, OFlags, Stat, Timespec, Timestamps};
 use rustix::io::Errno;
 
-use crate::history::Answer;
+use crate::history::{Answer, Via};
 use crate::pattern::{Pattern, WORD_BYTES};
 
 /// The longest write that is promised to be atomic from a buffer that is not aligned.
@@ -50,6 +50,17 @@ pub fn open_at(dir: &File, path: &str, flags: OFlags) -> io::Result<File> {
     Ok(rustix::fs::openat(dir, path, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
 }
 
+/// How this `way` opens a file to read it, anew or to hold it. Half of all ways may use the page cache.
+pub fn reader_for(way: u32, is_held: bool) -> (OFlags, Via) {
+    match (way / 4 % 4, is_held) {
+        (0, true) => (OFlags::RDWR, Via::Descriptor),
+        (1, true) => (OFlags::DIRECT, Via::Descriptor),
+        (_, true) => (OFlags::RDONLY, Via::CachedDescriptor),
+        (1 | 2, false) => (OFlags::DIRECT, Via::Open),
+        (_, false) => (OFlags::RDONLY, Via::CachedOpen),
+    }
+}
+
 pub fn stat_at(dir: &File, path: &str) -> io::Result<Stat> {
     Ok(rustix::fs::statat(dir, path, AtFlags::SYMLINK_NOFOLLOW)?)
 }
@@ -68,7 +79,8 @@ pub fn death_after(file: &File, len_bytes: usize) -> Option<io::Error> {
         return None;
     }
     let error = file.read_at(&mut [0], len_bytes as u64).err()?;
-    DEAD_MOUNT_ERRNOS.contains(&Errno::from_io_error(&error)?).then_some(error)
+    let errno = Errno::from_io_error(&error)?;
+    (DEAD_MOUNT_ERRNOS.contains(&errno) || errno == Errno::PERM).then_some(error)
 }
 
 /// Reads a file that should have `size_bytes`, with one call. Returns also the error that cut it short.

@@ -4,7 +4,7 @@
 //! Node 0 keeps raising a counter on the volume, in place, and then in a local file. So a job knows how new that must be.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -30,6 +30,8 @@ pub enum Kind {
     Render,
     /// It draws a ticket from a file under `flock` for each frame, and prints it.
     Locker,
+    /// A locker that also appends to a log which jobs on all nodes share, and follows that.
+    Logger,
     /// It keeps its progress in a shared mapping.
     Mapper,
 }
@@ -43,6 +45,8 @@ pub struct Job {
     pub(super) root: PathBuf,
     /// The local copy of the counter.
     pub(super) clock: PathBuf,
+    /// The number of its shared log.
+    pub(super) log: usize,
 }
 
 pub fn number_in(file: &File) -> io::Result<u64> {
@@ -79,11 +83,16 @@ impl Job {
         let (asset, clock) = (File::open(self.root.join("asset"))?, File::open(self.root.join("clock"))?);
         let (version, pages) = (number_in(&asset)?, Mapped::to_read(&clock, 8)?);
         let progress = (self.kind == Kind::Mapper).then(|| map_new(&own.join("progress"))).transpose()?;
+        let mut shared =
+            (self.kind == Kind::Logger).then(|| SharedLog::open(&self.shared_log(&self.root))).transpose()?;
         for frame in 0..FRAMES {
             for _ in 0..rand::rng().random_range(0..2 * RENDER_MS / 50) {
                 sleep(Duration::from_millis(50));
                 let (due, mut loaded) = (number_in(&local)?, [0; 8]);
                 pages.load(&mut loaded);
+                if let Some(shared) = &mut shared {
+                    wrong = wrong.or(shared.add_line(&self.name)?);
+                }
                 let by_name = number_in(&File::open(self.root.join("asset"))?)?;
                 let seen = [u64::from_le_bytes(loaded), number_in(&clock)?, by_name];
                 if seen.iter().any(|seen| *seen < due) || number_in(&asset)? != version {
@@ -97,11 +106,14 @@ impl Job {
             fs::rename(part, path)?;
             write!(log, "{frame}")?;
             progress.iter().for_each(|pages| pages.store(frame as usize, &[1]));
-            if self.kind == Kind::Locker {
+            if matches!(self.kind, Kind::Locker | Kind::Logger) {
                 println!("ticket {}", self.draw_ticket()?);
             }
         }
         progress.iter().try_for_each(Mapped::sync)?;
+        if let Some(shared) = &shared {
+            put(&own.join("lines"), &shared.lines.to_le_bytes())?;
+        }
         // A wrong answer counts only if this succeeds.
         close(log).map(|()| wrong)
     }
@@ -116,6 +128,18 @@ impl Job {
         close(tickets).map(|()| ticket)
     }
 
+    fn shared_log(&self, root: &Path) -> PathBuf {
+        root.join(format!("logs/{}", self.log))
+    }
+
+    /// Whether that has each of its lines once, and in order.
+    fn has_logged_all(&self, root: &Path) -> io::Result<bool> {
+        let lines = number_in(&File::open(root.join(&self.name).join("lines"))?)?;
+        let log = fs::read_to_string(self.shared_log(root))?;
+        let own = log.lines().filter_map(|line| line.strip_prefix(&self.name)?.strip_prefix(' '));
+        Ok(own.map(str::parse::<u64>).eq((0..lines).map(Ok)))
+    }
+
     /// Every other frame goes to a directory that all jobs share.
     fn frame(&self, root: &Path, frame: u64) -> PathBuf {
         root.join(if frame.is_multiple_of(2) { "hot" } else { &self.name })
@@ -128,6 +152,9 @@ impl Job {
 
     /// What is missing of its work, as the node at `root` sees it.
     pub(super) fn loss(&self, root: &Path) -> Option<PathBuf> {
+        if self.kind == Kind::Logger && !self.has_logged_all(root).unwrap_or(false) {
+            return Some(self.shared_log(root));
+        }
         let frames = (0..FRAMES).map(|frame| (self.frame(root, frame), self.pixels(frame)));
         let log = (root.join(&self.name).join("log"), Vec::from_iter((0..FRAMES).map(|it| b'0' + it as u8)));
         let progress = (root.join(&self.name).join("progress"), vec![1; FRAMES as usize]);
@@ -147,6 +174,29 @@ impl Job {
             _ = fs::remove_file(path);
         }
         _ = fs::remove_dir_all(root.join(&self.name));
+    }
+}
+
+struct SharedLog {
+    writer: File,
+    follower: File,
+    lines: u64,
+}
+
+impl SharedLog {
+    fn open(path: &Path) -> io::Result<Self> {
+        let writer = File::options().create(true).append(true).open(path)?;
+        Ok(Self { writer, follower: File::open(path)?, lines: 0 })
+    }
+
+    /// Appends the next line of `job`, and reads what is new. It says what is wrong with that, if anything.
+    fn add_line(&mut self, job: &str) -> io::Result<Option<String>> {
+        let (line, mut news) = (format!("{job} {}\n", self.lines), String::new());
+        self.writer.write_all(line.as_bytes())?;
+        self.lines += 1;
+        self.follower.read_to_string(&mut news)?;
+        let count = news.matches(&line).count();
+        Ok((count != 1).then(|| format!("found {line:?} {count} times in its log")))
     }
 }
 

@@ -1,9 +1,10 @@
 //! `torture --rejoin`: nodes are replaced under running jobs, again and again, and several at a time.
 //!
-//! The clients of an ordinary run are threads of one process, which would all be barred together. So this run has a load
+//! The clients of an ordinary run are threads of one process, which would all be killed together. So this run has a load
 //! of its own, in which each `job` is a process group. Most nodes are never hit, and node 0 reads back what each job left.
 
 pub mod job;
+mod short_faults;
 mod verdict;
 
 use std::collections::BTreeMap;
@@ -27,6 +28,7 @@ use rand::{Rng, SeedableRng};
 use rustix::process::Signal;
 
 use self::job::{Job, Kind, put};
+use self::short_faults::ShortFaults;
 pub use self::verdict::Verdict;
 use self::verdict::{Absence, Blow, Outcome};
 use crate::options::Options;
@@ -34,6 +36,7 @@ use crate::rig::PATIENCE;
 use crate::sys::leave_shared_descriptors;
 
 const JOBS_PER_NODE: usize = 6;
+const JOBS_PER_LOG: usize = 20;
 const BLOWS: [Blow; 8] = {
     use Blow::*;
     [Kill, Kill, Pause, Pause, Cut, Cut, Split, Upgrade]
@@ -51,6 +54,8 @@ struct Run<'a> {
     /// The nodes that are cut off just now.
     cuts: Mutex<BTreeMap<usize, Blow>>,
     end: Instant,
+    /// If set, the run has these in place of the usual faults, and of an end in time.
+    short_faults: Option<ShortFaults>,
     is_interrupted: Arc<AtomicBool>,
     jobs_begun: AtomicUsize,
     absences: Mutex<Vec<Absence>>,
@@ -60,11 +65,12 @@ struct Run<'a> {
 }
 
 /// Returns the verdict, and where the logs were kept.
-pub fn run(options: &Options) -> Result<(Verdict, Option<PathBuf>)> {
+pub fn run(options: &Options, short_faults: Option<usize>) -> Result<(Verdict, Option<PathBuf>)> {
     let dir = options.make_dir()?;
     // The thread enters a network namespace, which the caller's should not.
-    let verdict =
-        thread::scope(|scope| scope.spawn(|| record(options, &dir)).join().expect("it does not panic"))?;
+    let verdict = thread::scope(|scope| {
+        scope.spawn(|| record(options, short_faults, &dir)).join().expect("it does not panic")
+    })?;
     if verdict.passed() && !options.keep {
         fs::remove_dir_all(&dir)?;
         return Ok((verdict, None));
@@ -72,7 +78,7 @@ pub fn run(options: &Options) -> Result<(Verdict, Option<PathBuf>)> {
     Ok((verdict, Some(dir)))
 }
 
-fn record(options: &Options, dir: &Path) -> Result<Verdict> {
+fn record(options: &Options, short_faults: Option<usize>, dir: &Path) -> Result<Verdict> {
     let (logs, binary, is_interrupted) = (dir.join("logs"), options.copy_program(dir)?, Arc::default());
     for signal in [libc::SIGINT, libc::SIGTERM] {
         signal_hook::flag::register(signal, Arc::clone(&is_interrupted))?;
@@ -90,6 +96,7 @@ fn record(options: &Options, dir: &Path) -> Result<Verdict> {
         network,
         cuts,
         end,
+        short_faults: short_faults.map(ShortFaults::new),
         is_interrupted,
         jobs_begun,
         absences,
@@ -104,7 +111,12 @@ fn record(options: &Options, dir: &Path) -> Result<Verdict> {
     let undeleted = *run.undeleted.lock().unwrap();
     let untried = (options.trash && undeleted == 0).then(|| "nothing came back from the trash".to_owned());
     let troubles = troubles.iter().map(|error| format!("{error:#}")).chain(untried).collect();
-    Ok(Verdict::of(&run.absences.lock().unwrap(), &run.outcomes.lock().unwrap(), undeleted, troubles))
+    let outcomes = run.outcomes.lock().unwrap();
+    let verdict = Verdict::of(&run.absences.lock().unwrap(), &outcomes, undeleted, troubles);
+    Ok(match &run.short_faults {
+        Some(faults) => verdict.with_short_faults(faults.made(), faults.wanted, &outcomes),
+        None => verdict,
+    })
 }
 
 fn url_at(ip: Ipv4Addr) -> String {
@@ -117,7 +129,8 @@ impl Run<'_> {
     }
 
     fn is_over(&self) -> bool {
-        Instant::now() >= self.end || self.is_interrupted.load(Relaxed)
+        self.short_faults.as_ref().map_or(Instant::now() >= self.end, ShortFaults::are_over)
+            || self.is_interrupted.load(Relaxed)
     }
 
     fn start(&mut self) -> Result<()> {
@@ -145,7 +158,7 @@ impl Run<'_> {
             // A long run sees files expire too.
             self.administer(&["trash", "enable", "--min-age", "0", "--keep", "3m"], &self.root(0))?;
         }
-        fs::create_dir(self.root(0).join("hot"))?;
+        ["hot", "logs"].iter().try_for_each(|name| fs::create_dir(self.root(0).join(name)))?;
         let files = ["asset", "clock", "lock", "tickets"].map(|name| self.root(0).join(name));
         files.iter().chain([&self.dir.join("clock")]).try_for_each(|path| put(path, &[0; 8]))?;
         self.end = Instant::now() + self.options.duration;
@@ -175,7 +188,12 @@ impl Run<'_> {
             for node in 0..self.options.nodes {
                 // The others are most of the cluster, and so win each partition.
                 let is_victim = 2 * node > self.options.nodes;
-                scope.spawn(move || apart(&|| self.keep_striking(node, is_victim)));
+                match &self.short_faults {
+                    Some(faults) if is_victim => {
+                        scope.spawn(move || apart(&|| self.keep_jolting(node, faults)))
+                    }
+                    _ => scope.spawn(move || apart(&|| self.keep_striking(node, is_victim))),
+                };
                 (0..JOBS_PER_NODE)
                     .for_each(|_| _ = scope.spawn(move || apart(&|| self.keep_running_jobs(node))));
             }
@@ -206,12 +224,19 @@ impl Run<'_> {
         while !self.is_over() {
             let number = self.jobs_begun.fetch_add(1, Relaxed);
             let kind = match number % 20 {
+                _ if self.short_faults.is_some() => Kind::Logger,
                 0 => Kind::Locker,
                 1 if self.options.writable_mappings.contains(node) => Kind::Mapper,
                 _ => Kind::Render,
             };
             let (name, began) = (format!("job{number}"), Instant::now());
-            let job = Job { name: name.clone(), kind, root: self.root(node), clock: self.dir.join("clock") };
+            let job = Job {
+                name: name.clone(),
+                kind,
+                root: self.root(node),
+                clock: self.dir.join("clock"),
+                log: number / JOBS_PER_LOG,
+            };
             let mut command = Command::new("/proc/self/exe");
             command.args(["torture", "--job", &serde_json::to_string(&job)?]);
             let process = self.cluster.start(&name, command)?;

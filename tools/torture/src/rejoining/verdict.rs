@@ -51,6 +51,8 @@ pub struct Outcome {
 pub struct Verdict {
     /// How many nodes were replaced, by cause.
     successors: BTreeMap<Blow, usize>,
+    /// How many faults of each kind a run with `--short-faults` has had.
+    short_faults: BTreeMap<Blow, usize>,
     jobs: usize,
     /// How many jobs' work came back from the trash.
     undeleted: usize,
@@ -109,6 +111,24 @@ impl Verdict {
         verdict
     }
 
+    /// The same for a run that was to have so many short faults, and has `made` these.
+    pub(super) fn with_short_faults(
+        mut self,
+        made: BTreeMap<Blow, usize>,
+        wanted: usize,
+        outcomes: &[Outcome],
+    ) -> Self {
+        let describe = |it: &Outcome| {
+            let last_words = it.output.lines().rfind(|line| !line.starts_with("ticket")).unwrap_or_default();
+            format!("{} on node {} ended with {:?}: {last_words}", it.name, it.node, it.code)
+        };
+        let failed = outcomes.iter().filter(|it| it.code != Some(0)).map(describe);
+        let count = made.values().sum::<usize>();
+        let too_few = (count < wanted).then(|| format!("the run ended after {count} of {wanted}"));
+        self.promises.push(("no short fault fails a job", too_few.into_iter().chain(failed).collect()));
+        Self { short_faults: made, ..self }
+    }
+
     /// Whether every promise was kept.
     pub fn passed(&self) -> bool {
         self.promises.iter().all(|(_, broken)| broken.is_empty())
@@ -122,6 +142,9 @@ impl fmt::Display for Verdict {
             broken.iter().take(10).try_for_each(|what| writeln!(out, "          {}", what.trim_end()))?;
         }
         writeln!(out, "\n{} jobs; successors after {:?}", self.jobs, self.successors)?;
+        if !self.short_faults.is_empty() {
+            writeln!(out, "Short faults: {:?}", self.short_faults)?;
+        }
         if self.undeleted > 0 {
             writeln!(out, "The work of {} came back from the trash", self.undeleted)?;
         }

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::time::Duration;
 
+use allmend_rig::Cluster;
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use serde::Deserialize;
 
-use super::{PATIENCE, Rig, network};
+use super::{Forkless, PATIENCE, Rig, network};
 use crate::timeline::Condition;
 
 #[derive(Deserialize)]
@@ -28,30 +29,51 @@ struct Counters {
     admitted: u64,
 }
 
-const PORT: u16 = 3260;
+fn first_port(lun: u16) -> u16 {
+    3260 + 10 * lun
+}
 
 impl Rig {
     /// The disk as an administrator reaches it.
     pub fn url(&self) -> String {
-        self.url_at(Ipv4Addr::LOCALHOST)
+        self.url_of_lun(0)
+    }
+
+    /// Any LUN, likewise. The nodes reach the further ones in the same way.
+    pub fn url_of_lun(&self, lun: u16) -> String {
+        self.url_at(Ipv4Addr::LOCALHOST, lun)
     }
 
     /// The disk as `node` reaches it.
     pub fn url_for(&self, node: usize) -> String {
-        self.url_at(network::disk_path(node))
+        self.url_at(network::disk_path(node), 0)
     }
 
-    fn url_at(&self, ip: Ipv4Addr) -> String {
-        let portals: Vec<_> =
-            (0..self.options.controllers).map(|number| format!("{ip}:{}", PORT + number)).collect();
+    fn url_at(&self, ip: Ipv4Addr, lun: u16) -> String {
+        let portals: Vec<_> = (0..self.options.controllers)
+            .map(|number| format!("{ip}:{}", first_port(lun) + number))
+            .collect();
         format!("iscsi://{}", portals.join(","))
+    }
+
+    fn array(&self) -> &Cluster<Forkless> {
+        self.lun.checked_sub(1).map_or(&self.cluster, |further| &self.further[usize::from(further)])
+    }
+
+    /// Starts the disk of each LUN.
+    pub fn start_disks(&mut self) -> Result<()> {
+        for lun in (0..self.options.luns).rev() {
+            self.lun = lun;
+            self.start_disk()?;
+        }
+        Ok(())
     }
 
     /// Starts the disk, or restarts it on what it had made durable.
     pub fn start_disk(&mut self) -> Result<()> {
-        let mut command = self.cluster.disk_command("serve");
-        command.args(["--size", &self.options.size_bytes().to_string()]);
-        for port in PORT..PORT + self.options.controllers {
+        let (mut command, port) = (self.array().disk_command("serve"), first_port(self.lun));
+        command.args(["--size", &self.options.lun_bytes().to_string()]);
+        for port in port..port + self.options.controllers {
             command.args(["--listen", &format!("0.0.0.0:{port}")]);
         }
         let seed = self.options.seed.wrapping_add(self.timeline.faults.len() as u64);
@@ -60,9 +82,9 @@ impl Rig {
             .args(matches!(self.options.seed % 8, 4 | 5).then(|| format!("--quirks={}", self.options.seed)));
         command.args(self.weak_fence().iter().map(|fault| format!("--fault={fault}=true")));
         command.args(&self.options.disk_args);
-        self.cluster.start_disk(command)?;
+        self.array().start_disk(command)?;
         ensure!(
-            self.wait(PATIENCE, |_| TcpStream::connect(("127.0.0.1", PORT)).is_ok())?,
+            self.wait(PATIENCE, |_| TcpStream::connect(("127.0.0.1", port)).is_ok())?,
             "the disk does not listen"
         );
         Ok(())
@@ -79,7 +101,7 @@ impl Rig {
     }
 
     pub fn kill_disk(&mut self) {
-        self.cluster.kill_disk();
+        self.array().kill_disk();
     }
 
     /// Kills the disk, and starts it again after `outage`.
@@ -93,7 +115,7 @@ impl Rig {
 
     /// Runs `allmend disk` with these arguments.
     pub fn tell_disk(&mut self, order: &[&str]) -> Result<()> {
-        let mut command = self.cluster.disk_command(order[0]);
+        let mut command = self.array().disk_command(order[0]);
         command.args(&order[1..]);
         let (status, output) = self.cluster.run("disk-order", command, PATIENCE)?;
         ensure!(status.success(), "`disk {}` said: {output}", order.join(" "));
@@ -101,7 +123,7 @@ impl Rig {
     }
 
     pub fn signal_disk(&mut self, signal: Signal) {
-        self.cluster.disk().inspect(|disk| disk.signal(signal));
+        self.array().disk().inspect(|disk| disk.signal(signal));
     }
 
     /// How many changes of the medium the disk has accepted in each of `node`'s sessions, by ISID.

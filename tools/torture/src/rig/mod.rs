@@ -39,7 +39,13 @@ pub struct Rig {
     pub timeline: Timeline,
     pub load: Arc<Load>,
     pub network: Network,
+    /// The LUN that is meant by "the disk".
+    pub lun: u16,
+    /// Whether the last one has been added to the volume, or was there from the start.
+    pub has_all_luns: bool,
     cluster: Cluster<Forkless>,
+    /// Each has only the disk of one further LUN.
+    further: Vec<Cluster<Forkless>>,
     dir: PathBuf,
     /// The lives whose processes have not been seen to end.
     running: BTreeMap<LifeId, Node>,
@@ -57,7 +63,15 @@ impl Rig {
         fs::create_dir_all(dir.join("logs"))?;
         fs::create_dir_all(dir.join("mnt"))?;
         let binary = options.copy_program(dir)?;
+        let further = |lun| {
+            let (dir, logs) = (dir.join(format!("lun{lun}")), dir.join(format!("logs/lun{lun}")));
+            fs::create_dir_all(&logs)?;
+            Ok(Cluster::new(Forkless(Program { binary: binary.clone(), logs }), &dir))
+        };
         Ok(Self {
+            lun: 0,
+            has_all_luns: !options.faults().contains(&crate::faults::Fault::AddLun),
+            further: (1..options.luns).map(further).collect::<Result<_>>()?,
             options: options.clone(),
             clock,
             timeline: Timeline {
@@ -128,6 +142,7 @@ impl Rig {
         let lives: Vec<_> = self.running.keys().copied().collect();
         self.kill(&lives);
         self.cluster.tear_down();
+        self.further.iter().for_each(Cluster::tear_down);
         until(PATIENCE, || self.running.values().all(|node| node.process.exit_status().is_some()));
         for life in lives {
             if let Some(status) = self.running.get_mut(&life).and_then(|node| node.process.exit_status()) {

@@ -56,8 +56,22 @@ fn split_output(output: &str) -> (String, String) {
 
 impl Rig {
     pub fn format(&mut self) -> Result<()> {
-        let (slots, journal_size) = (self.options.slots() as usize, self.options.journal_size.to_string());
-        self.cluster.format(&self.url(), slots, &journal_size, PATIENCE)
+        let (slots, journal_size) = (self.options.slots().to_string(), self.options.journal_size.to_string());
+        let mut mkfs = self.command("mkfs", &["--slots", &slots, "--journal-size", &journal_size]);
+        mkfs.args((1..self.options.luns - u16::from(!self.has_all_luns)).map(|lun| self.url_of_lun(lun)));
+        let (status, output) = self.cluster.run("mkfs", mkfs, PATIENCE)?;
+        ensure!(status.success(), "mkfs failed: {output}");
+        Ok(())
+    }
+
+    /// `allmend grow`, or `allmend lun add` for the last LUN.
+    fn growth(&self, order: &[&str]) -> Command {
+        let mut command = self.cluster.launcher.allmend();
+        command
+            .args(order)
+            .arg(self.url())
+            .args((order[0] == "lun").then(|| self.url_of_lun(self.options.luns - 1)));
+        command
     }
 
     fn command(&self, verb: &str, options: &[&str]) -> Command {
@@ -96,12 +110,12 @@ impl Rig {
     }
 
     /// Starts to grow the volume. Dropping the result kills the command.
-    pub fn start_growing(&self) -> Result<impl Drop + use<>> {
-        self.cluster.start("grow-interrupted", self.command("grow", &[]))
+    pub fn start_growing(&self, order: &[&str]) -> Result<impl Drop + use<>> {
+        self.cluster.start("grow-interrupted", self.growth(order))
     }
 
-    pub fn grow(&mut self) -> Result<()> {
-        let (status, output) = self.cluster.run("grow", self.command("grow", &[]), PATIENCE)?;
+    pub fn grow(&mut self, order: &[&str]) -> Result<()> {
+        let (status, output) = self.cluster.run("grow", self.growth(order), PATIENCE)?;
         self.remark(Promise::Grows, status.success(), |_| format!("grow ended with {status}: {output}"));
         Ok(())
     }

@@ -25,6 +25,7 @@ use crate::peers::QUOTAS_CHANGED;
 use crate::quota::QuotaTable;
 use crate::silent::restart_if_void;
 use crate::space::Reservation;
+use crate::volume::unless_gone;
 use crate::{Error, Fs, Lock, Result};
 
 /// How many pages one transaction lays out, at the most.
@@ -113,11 +114,11 @@ impl Fs {
                 Block::new(BlockKind::Counters, superblock.volume, extent.start + offset, owner)
                     .seal_into(superblock.seal_key, &mut bytes);
             }
-            self.write_new(&locked, extent, bytes.into()).await?;
+            self.write_new(&locked, &claim, bytes.into()).await?;
             failpoint("fs.quota.before_mapping_counters").await;
             let mut edit = Edit::new(self, &locked, space);
             edit.take(claim);
-            edit.map(Mapping { index, extent, written: true }).await?;
+            edit.map(Mapping::new(index, extent, true)).await?;
             edit.fields().size = ((index + extent.blocks) * BLOCK_BYTES as u64).into();
             self.commit([edit]).await.map(drop)
         };
@@ -153,7 +154,7 @@ impl Fs {
             let is_excused = |standing: Standing| wait_for == WaitFor::Living && standing.is_silent();
             tokio::select! {
                 biased;
-                has_read = self.ask_for_sure(node, QUOTAS_CHANGED, &()) => has_read.is_ok_and(|it| it != Some(false)),
+                has_read = self.ask(node, QUOTAS_CHANGED, &()) => unless_gone(has_read).is_ok_and(|it| it != Some(false)),
                 _ = views.wait_for(|view| view.standing(node).is_none_or(is_excused)) => true,
             }
         };

@@ -33,10 +33,8 @@ pub struct QuotaReport {
     /// Whether some node is silent, and counts with the use that it last told.
     pub is_estimated: bool,
     /// What its tree's trash keeps, if it has one.
-    #[serde(default)]
     pub trash: Option<Policy>,
     /// Whether it is there only for that.
-    #[serde(default)]
     pub is_only_for_trash: bool,
     /// Why this node could not finish counting its files or handing them back. It tries again.
     #[serde(default)]

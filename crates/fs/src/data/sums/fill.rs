@@ -95,7 +95,7 @@ impl Fs {
             return Ok(Filled::default());
         }
         let sum = async |mapping: &Mapping| {
-            let mut data = self.read_sound_blocks(&locked, *mapping, &stored, size).await?;
+            let mut data = self.read_sound_blocks(&locked, *mapping, &stored, size).await?.into_bytes();
             let last = data.split_off(data.len() - BLOCK as usize);
             Result::<_>::Ok([
                 self.start_summing(mapping.index, &data).await,

@@ -3,14 +3,11 @@
 
 use std::ops::{ControlFlow, Range};
 
-use allmend_cluster::{Stretch, read_steadily};
-use allmend_env::reached;
 use allmend_format::Feature;
 use allmend_format::item::Mapping;
 use allmend_format::mixes::Mixes;
-use bytes::Bytes;
 
-use crate::data::BLOCK;
+use crate::data::{BLOCK, joined};
 use crate::inode::Exclusive;
 use crate::inode::tree::Tree;
 use crate::inode::txn::Edit;
@@ -73,31 +70,20 @@ impl Fs {
         }
         let (sums, size) =
             (self.expected_sums(locked, mapping.index..mapping.end()).await?, locked.fields().size.get());
-        let read = async || {
-            let bytes =
-                self.disk.read_data(mapping.extent.start.offset(), (mapping.extent.blocks * BLOCK) as usize);
-            Ok(Stretch { bytes: bytes.await?, unreadable: Vec::new() })
-        };
-        let read = async {
-            let read = read_steadily(read, |bytes| sums.mismatches(bytes, size).next().is_none());
-            Ok(read.await?.map(|stretch| stretch.bytes))
-        };
-        let old: Result<Option<Bytes>> = match sums.knows_all() {
-            true => read.await,
-            false => self.read_for_good(read).await.map(Option::flatten),
-        };
-        // The write may mend that, or else meets the same failure.
-        let Ok(Some(old)) = old else { return Ok(Mixes::default()) };
-        let mut mixes = Mixes::of(mapping.index, &old, data, size);
-        for (damaged, _) in sums.mismatches(&old, size) {
-            reached("a damaged block was overwritten");
-            let new = &data[((damaged - mapping.index) * BLOCK) as usize..][..BLOCK as usize];
-            mixes.set(damaged..damaged + 1, &Mixes::of(damaged, new, new, size));
+        let bytes = mapping.index * BLOCK..mapping.end() * BLOCK;
+        let cached = locked.contents.borrow().as_ref().and_then(|it| it.lock().read(bytes)).map(joined);
+        if let Some(old) =
+            cached.filter(|old| sums.knows_all() && sums.mismatches(old, size).next().is_none())
+        {
+            return Ok(Mixes::of(mapping.index, &old, data, size));
         }
-        for block in sums.blocks().filter(|block| !sums.covers(*block)) {
-            mixes.set(block..block + 1, &Mixes::default());
-        }
-        Ok(mixes)
+        let mixes = self.store.mixes_with(mapping, &sums, size, data);
+        let mixes = match sums.knows_all() {
+            true => mixes.await,
+            false => self.read_for_good(mixes).await.map(Option::unwrap_or_default),
+        };
+        // The write may mend a failure, or else meets the same.
+        Ok(mixes.unwrap_or_default())
     }
 }
 

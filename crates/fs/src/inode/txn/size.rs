@@ -37,6 +37,9 @@ const fn step_blocks_max(levels: usize) -> usize {
 /// The pages of quota counters that an edit changes: that of its old label, and that of its new one.
 const COUNTER_PAGES: usize = 2;
 
+/// A copy, and a path of the deadlist that splits. It is not their worst case, but nor can all parts of a step be at once.
+const KEEPING_BLOCKS: usize = 16;
+
 const _: () = assert!(FIXED_BLOCKS + COUNTER_PAGES + step_blocks_max(4 + 1) <= MAX_TRANSACTION_BLOCKS);
 
 impl Edit<'_> {
@@ -44,7 +47,16 @@ impl Edit<'_> {
     pub fn is_full(&self) -> bool {
         let is_untouched = self.tree.changed.is_empty() && self.extents() == 0;
         let step = step_blocks_max(usize::from(self.tree.root.node().level()) + 1);
-        self.extents() >= EXTENTS_MAX || !is_untouched && self.blocks_max() + step > MAX_TRANSACTION_BLOCKS
+        self.extents() >= EXTENTS_MAX
+            || !is_untouched && self.blocks_max() + step + self.keeping_blocks_max() > MAX_TRANSACTION_BLOCKS
+    }
+
+    /// What its commit may add for snapshots: a copy, items of the deadlist, and a claim for each node that moves.
+    fn keeping_blocks_max(&self) -> usize {
+        match self.tree.cache.history.deadlist.get() {
+            Some(_) => KEEPING_BLOCKS + self.tree.changed.len(),
+            None => 0,
+        }
     }
 
     fn counter_pages(&self) -> usize {
@@ -73,7 +85,12 @@ impl InodeCache {
     pub(super) fn expect_to_fit(&self, edits: &[Edit<'_>]) -> Result<()> {
         let ledger = self.ledger.borrow();
         let sum = |of: fn(&Edit<'_>) -> usize| edits.iter().map(of).sum::<usize>();
-        let nodes = sum(|edit| 1 + edit.tree.changed.len() + edit.counter_pages());
+        let nodes = sum(|edit| {
+            1 + edit.tree.changed.len()
+                + edit.counter_pages()
+                + edit.past.copies.len()
+                + edit.past.stub.iter().len()
+        });
         let pages_max = sum(|edit| FIXED_BLOCKS - 1 + PAGES_PER_EXTENT * edit.extents());
         let pages = || {
             let mut trial = ledger.clone();

@@ -19,11 +19,11 @@ use allmend_locks::{Guard, Mode, Pin};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::data::{Consulted, Question};
+use crate::data::{Consulted, Inquiry};
 use crate::inode::tree::Tree;
 use crate::inode::{Exclusive, Inode, KnownNames, Provisional, Shared};
 use crate::silent::restart_if_void;
-use crate::{Fs, Lock, Permissions, Result, acl, peers};
+use crate::{Fs, Lock, Permissions, Result, acl};
 
 /// All that a call needs of a directory besides its entries.
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +32,7 @@ pub struct Description {
     heritage: Heritage,
 }
 
-/// What a directory hands down. Without a quota it is encoded as an optional ACL, which is all that older nodes know.
+/// What a directory hands down.
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
 enum Heritage {
     Nothing,
@@ -69,8 +69,8 @@ impl Description {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Describe;
 
-impl Question for Describe {
-    const CHANNEL: Channel = peers::DESCRIBE;
+impl Inquiry for Describe {
+    const CHANNEL: Channel = Channel::Describe;
     type Answer = Description;
 
     async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Description> {

@@ -21,8 +21,8 @@ use super::access::Access;
 use super::route::Route;
 use super::update::{Step, Verdict};
 use crate::inode::tree::Tree;
-use crate::inode::txn::{Edit, Role};
-use crate::inode::{Exclusive, now};
+use crate::inode::txn::Edit;
+use crate::inode::{Backing, Exclusive, now};
 use crate::names::entries::Target;
 use crate::names::lookup::Find;
 use crate::names::remove::{Keeping, expect_removable};
@@ -32,6 +32,9 @@ use crate::{Caller, Entry, Error, Fs, Lock, NewFile, Rename, Renamed, Result};
 /// How long files stay locked while an owner is asked about their names.
 const PATIENCE: Duration = Duration::from_millis(250);
 
+/// What it may take for snapshots to record the owner's answer: copies of two files and of a directory, and that one's path.
+const OUTCOME_BLOCKS: u64 = 8;
+
 /// One try at one change.
 pub struct Asker<'a> {
     fs: &'a Fs,
@@ -40,6 +43,7 @@ pub struct Asker<'a> {
     access: Rc<Access>,
     caller: &'a dyn Caller,
     space: &'a Reservation,
+    _backing: Backing,
 }
 
 impl<'a> Asker<'a> {
@@ -51,7 +55,8 @@ impl<'a> Asker<'a> {
         caller: &'a dyn Caller,
         space: &'a Reservation,
     ) -> Result<Self> {
-        Ok(Self { fs, dir, owner, access: fs.describe_directory(dir).await?, caller, space })
+        let access = fs.describe_directory(dir).await?;
+        Ok(Self { fs, dir, owner, access, caller, space, _backing: fs.history.back(OUTCOME_BLOCKS, space)? })
     }
 
     /// Makes a new file, and returns it still locked.
@@ -116,17 +121,13 @@ impl<'a> Asker<'a> {
         }
         self.check_removal(&moved).await?;
         self.fs.quotas.check_rename(moved.id, &moved.fields(), [self.access.description.quota(); 2])?;
+        self.fs.expect_turn(&moved, self.caller, None).await?;
         self.fs.before_leaving_name(&moved, (self.dir, from), self.access.description.quota()).await;
         if let Some(replaced) = &replaced {
             let keeping = self.check_replacement(to, replaced, moved.id.is_directory()).await?;
             let mut heir = Edit::new(self.fs, &moved, self.space);
             heir.inherit_age(keeping.age);
             self.fs.commit([self.prepare_removal(to, replaced, keeping).await?, heir]).await?;
-        } else if self.fs.may_interest_a_successor(moved.id) {
-            // Its successor may be about to ask whether anybody has renamed the file (`sent`).
-            let mut edit = Edit::new(self.fs, &moved, self.space);
-            edit.role = Some(Role::Prepares);
-            self.fs.commit([edit]).await?;
         }
         let steps = [step(from, Some(&moved), None), step(to, replaced.as_ref(), Some(&moved))];
         let verdict = self.update(&steps, None, replaced.as_ref()).await;
@@ -169,6 +170,7 @@ impl<'a> Asker<'a> {
         let Some((own, key)) = self.lock_own(own, from, Some(source), &moved).await? else { return Ok(None) };
         own.permissions(fs).await?.check_removal(self.caller, &moved.permissions(fs).await?)?;
         self.access.description.permissions.check_change(self.caller)?;
+        fs.expect_turn(&moved, self.caller, None).await?;
         let mut keeping = Keeping { tree: None, age: fs.age_of_vacant(self.dir, to) };
         if let Some(replaced) = &replaced {
             keeping = self.check_replacement(to, replaced, false).await?;
@@ -196,6 +198,7 @@ impl<'a> Asker<'a> {
         let Some((own, key)) = self.lock_own(own, to, None, &moved).await? else { return Ok(None) };
         self.check_removal(&moved).await?;
         own.permissions(fs).await?.check_change(self.caller)?;
+        fs.expect_turn(&moved, self.caller, None).await?;
         fs.before_leaving_name(&moved, (self.dir, from), self.access.description.quota()).await;
         let mut edit = Edit::new(fs, &own, self.space);
         edit.set_entry(to, source, now()).await?;

@@ -10,8 +10,10 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
-use allmend_env as env;
+use allmend_env::{self as env, Instant};
+use allmend_format::FileId;
 use allmend_format::inode::FileKind;
 use allmend_locks::Mode;
 use futures::future::join_all;
@@ -30,12 +32,23 @@ use crate::{Fs, Interrupt, Lock, Rename, Renamed, Result, interrupt};
 /// The most calls in one convoy. The owner does nothing else while it makes them.
 const CONVOY_MAX: usize = 32;
 
+/// How long a convoy waits in all for locks that other tasks here are using. Mostly those are calls on their way to join it.
+const PATIENCE: Duration = Duration::from_millis(1);
+
 /// Names the convoy of the calls that replace no file. No entry can be called so.
 const NOWHERE: &[u8] = b"/";
 
 /// The calls that wait for each name's next convoy. A name is listed for as long as a task is leading them.
 #[derive(Default)]
 pub struct Convoys(RefCell<BTreeMap<Name, Vec<Member>>>);
+
+impl Convoys {
+    /// Whether calls are waiting to replace the file under `name`.
+    pub(super) fn awaits(&self, dir: FileId, name: &[u8]) -> bool {
+        let convoys = self.0.borrow();
+        !convoys.is_empty() && convoys.get(&(dir, name.into())).is_some_and(|waiting| !waiting.is_empty())
+    }
+}
 
 /// The name that a call takes away, and any that it gives.
 pub(super) struct Change {
@@ -105,15 +118,15 @@ impl Fs {
         self.room_to_free().await?;
         let origin = Origin { insists: false, ..Origin::insisting() };
         let mut scope = self.lock_names(provisional, [(*dir, &**to); 2], origin).await?;
-        let mut members = Vec::new();
+        let (mut members, give_up) = (Vec::new(), env::now() + PATIENCE);
         for member in self.next_convoy(name) {
             let Member { change: Change { from, to }, source, .. } = &member;
             let dirs = [from.0, to.as_ref().map_or(from.0, |(name, _)| name.0)];
-            let mut is_complete =
-                scope.find(source.file).is_none() && self.add_at_once(provisional, &mut scope, *source).await;
+            let mut is_complete = scope.find(source.file).is_none()
+                && self.add_if_here(provisional, &mut scope, *source, give_up).await;
             for file in dirs.into_iter().filter(|other| other != dir) {
                 let other = Target { file, kind: FileKind::Directory };
-                is_complete = is_complete && self.add_at_once(provisional, &mut scope, other).await;
+                is_complete = is_complete && self.add_if_here(provisional, &mut scope, other, give_up).await;
             }
             if is_complete {
                 scope.inode(source.file).names.changed();
@@ -152,7 +165,7 @@ impl Fs {
             let (order, caller) = (order.map(|order| (member.id, order)), &member.caller);
             let call = async {
                 if let Some((_, rule)) = new {
-                    return self.rename_locked(&scope, names, (*rule, None), caller, &space, order).await;
+                    return self.rename_locked(&scope, names, *rule, caller, &space, order).await;
                 }
                 let moved = self.remove_locked(&scope, names[0], false, caller, &space, order).await?;
                 Ok(Renamed { moved, other: None })
@@ -166,10 +179,24 @@ impl Fs {
         Ok(())
     }
 
-    /// Sees that `scope` has `wanted`, with no link in doubt. The directory is locked already, so nothing may be waited for.
-    async fn add_at_once(&self, provisional: &Provisional<'_>, scope: &mut Scope<2>, wanted: Target) -> bool {
+    /// Sees that `scope` has `wanted`, with no link in doubt. The directory is locked already, so this is out of order:
+    /// it fetches no lock, and waits for one only until it must `give_up`.
+    async fn add_if_here(
+        &self,
+        provisional: &Provisional<'_>,
+        scope: &mut Scope<2>,
+        wanted: Target,
+        give_up: Instant,
+    ) -> bool {
+        let key = Lock::File(wanted.file).key();
+        let take = async || match self.locks.lock_cached(key, Mode::Exclusive) {
+            None if self.locks.holds(key) == Some(Mode::Exclusive) && env::now() < give_up => {
+                env::timeout(give_up - env::now(), self.locks.lock(key, Mode::Exclusive)).await.ok()?.ok()
+            }
+            cached => cached,
+        };
         if scope.find(wanted.file).is_none()
-            && let Some(guard) = self.locks.lock_cached(Lock::File(wanted.file).key(), Mode::Exclusive)
+            && let Some(guard) = take().await
         {
             scope.inodes.extend(provisional.load_exclusive(wanted.file, guard).await.ok());
         }

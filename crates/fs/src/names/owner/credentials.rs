@@ -17,6 +17,8 @@ pub(super) enum Query {
     IsInGroup(u32),
     IsCapable(Capability, u32, u32),
     MayRemove(Option<FileId>),
+    /// Since version 13 of the protocol. No owner sends it back, so it holds unless the asker denies it.
+    HasTurn,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,6 +44,7 @@ impl Credentials {
             Query::IsInGroup(gid) => caller.is_in_group(gid),
             Query::IsCapable(capability, uid, gid) => Some(caller.is_capable(capability, uid, gid)),
             Query::MayRemove(victim) => Some(caller.may_remove(victim)),
+            Query::HasTurn => Some(caller.has_turn()),
         };
         self.answers.extend(queries.into_iter().map(|query| (query, ask(query))));
     }
@@ -73,6 +76,10 @@ impl Caller for Credentials {
 
     fn is_capable(&self, capability: Capability, uid: u32, gid: u32) -> bool {
         self.answer(Query::IsCapable(capability, uid, gid)) == Some(true)
+    }
+
+    fn has_turn(&self) -> bool {
+        !self.answers.contains(&(Query::HasTurn, Some(false)))
     }
 
     fn may_remove(&self, victim: Option<FileId>) -> bool {

@@ -18,13 +18,17 @@ use super::pending_request::{Order, PendingRequest};
 use super::reading::Reading;
 use super::receipt::{CallId, Lane};
 use super::route::TRIES_MAX;
-use crate::deed::{self, Deed};
-use crate::inode::txn::{Edit, Role};
+use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Provisional};
+use crate::intent::{self, Note};
 use crate::names::entries::Target;
+use crate::names::moves::takes_turns;
 use crate::names::scope::Origin;
+use crate::peers::{Channel, Question, SentAs};
 use crate::space::Reservation;
-use crate::{Caller, Error, Fs, Lock, Rename, Renamed, Result, peers};
+use crate::{Caller, Error, Fs, Lock, Rename, Renamed, Result};
+
+const FORWARD: Question<Request, (Reply, Reading)> = Question::new(Channel::Forward);
 
 /// The errors that are a call's proper answer. After any other, the asker runs the call itself.
 const REFUSALS: [Error; 10] = [
@@ -43,7 +47,7 @@ const REFUSALS: [Error; 10] = [
 /// How often an owner may ask for more of the caller's credentials.
 const ROUNDS_MAX: u32 = 6;
 
-/// How many convoys a call tries, if readers keep taking its file away while it waits.
+/// How many convoys a call tries, if others keep taking its file or its other directory away while it waits.
 const FETCHES_MAX: u32 = 3;
 
 /// What can be forwarded.
@@ -72,6 +76,8 @@ enum Reply {
 
 /// A call, the file that its first name is thought to stand for, and its caller.
 type Request = (CallId, Call<'static>, Option<Target>, Credentials);
+
+impl SentAs<Request> for ((CallId, &Call<'_>, Option<Target>, &Credentials), Reading) {}
 
 impl Call<'_> {
     /// What it does, if a convoy could make it.
@@ -111,6 +117,12 @@ impl Fs {
         let directories = guesses.iter().flatten().filter(|guess| guess.is_directory());
         credentials
             .learn(caller, directories.map(|guess| Some(guess.file)).chain([None]).map(Query::MayRemove));
+        if matches!(call, Call::Rename { .. })
+            && takes_turns()
+            && self.cluster.protocol_with(owner) >= Some(13)
+        {
+            credentials.learn(caller, [Query::HasTurn]);
+        }
         for (dir, _) in names {
             let permissions = self.permissions(*dir).await?;
             credentials.learn_for(caller, |credentials| permissions.check_change(credentials).is_ok());
@@ -121,11 +133,8 @@ impl Fs {
             }
         }
 
-        let lane = Lane::take(self, dir).await?;
-        let outcome = self.forward_in(&lane, owner, (call, guesses[0]), (caller, credentials), tries).await;
-        // The lane's next call replaces the receipt.
-        outcome.iter().for_each(|files| deed::note(|| files.map_or(Deed::Nothing, Deed::Landed)));
-        outcome
+        let lane = Lane::take_pinned(self, dir).await?;
+        self.forward_in(&lane, owner, (call, guesses[0]), (caller, credentials), tries).await
     }
 
     async fn forward_in(
@@ -143,9 +152,15 @@ impl Fs {
             failpoint("fs.update.before_request").await;
             let (pending_request, request) =
                 (PendingRequest::Forwarded(lane.id.serial), (lane.id, call, guess, &credentials));
-            deed::note(|| Deed::Forwarded(lane.id));
-            let reply = self.send_pending_request((owner, pending_request), peers::FORWARD, &request).await?;
+            intent::note(Some(Note::Asked(lane.id)));
+            let reply = self.send_pending_request((owner, pending_request), FORWARD, request).await?;
             failpoint("fs.update.after_answer").await;
+            // The lane's next call replaces the receipt.
+            match reply {
+                Some(Reply::Done(files)) => intent::note_answer(Some(files)),
+                Some(_) => intent::note_answer(None),
+                None => {}
+            }
             match reply {
                 Some(Reply::Done(files)) => return Ok(Some(files)),
                 Some(Reply::Refused(_, queries)) if !queries.is_empty() => credentials.learn(caller, queries),
@@ -161,6 +176,7 @@ impl Fs {
                     self.directories.routes.doubt(dir);
                     let receipt = lane.receipt().await?;
                     receipt.inspect(|_| env::reached("a dead owner had left a receipt"));
+                    intent::note_answer(receipt);
                     return Ok(receipt);
                 }
             }
@@ -170,7 +186,7 @@ impl Fs {
     }
 
     pub(super) fn serve_forwarded_calls(&self) {
-        self.serve(peers::FORWARD, async |fs, asker, (id, call, guess, credentials): Request| {
+        self.serve(FORWARD, async |fs, asker, (id, call, guess, credentials): Request| {
             let is_owner = fs.locks.is_sticky(Lock::File(id.dir).key());
             let Some(_turn) = fs.background_turn().filter(|_| is_owner) else {
                 return (Reply::NotOwner, Reading::now());
@@ -224,18 +240,21 @@ impl Fs {
         }
         if let Some(source) = guess {
             let key = Lock::File(source.file).key();
+            let dirs = || call.names().iter().map(|(dir, _)| *dir);
+            let others = || dirs().filter(|dir| *dir != id.dir).map(|dir| Lock::File(dir).key());
             for _ in 0..FETCHES_MAX {
                 // The file is fetched with nothing else held, so that the calls which queue for one name fetch theirs side
                 // by side.
                 drop(self.locks.lock(key, Mode::Exclusive).await?);
                 let Some(change) = call.for_convoy().filter(|_| !source.is_directory()) else { break };
-                for (other, _) in call.names().iter().filter(|(dir, _)| *dir != id.dir) {
-                    drop(self.take_lock(Lock::File(*other).key(), Mode::Exclusive).await?);
+                for other in others() {
+                    drop(self.take_lock(other, Mode::Exclusive).await?);
                 }
                 if let Some(renamed) = self.join_convoy(id, change, source, caller).await? {
                     return Ok(renamed);
                 }
-                if self.locks.lock_cached(key, Mode::Exclusive).is_some() {
+                let is_at_hand = |key| self.locks.lock_cached(key, Mode::Exclusive).is_some();
+                if is_at_hand(key) && others().all(is_at_hand) {
                     break;
                 }
             }
@@ -249,7 +268,7 @@ impl Fs {
                 }
                 Call::Rename { names, rule, .. } => {
                     let names = names.each_ref().map(|(dir, name)| (*dir, &**name));
-                    self.rename_here(provisional, names, (*rule, None), caller, space, origin).await
+                    self.rename_here(provisional, names, *rule, caller, space, origin).await
                 }
             };
             provisional.rest_on(self.journal.last());
@@ -269,7 +288,7 @@ impl Fs {
         files: Renamed,
     ) -> Result<()> {
         let Some((id, order)) = forwarded else {
-            edits[0].role = Some(Role::Decides(files));
+            edits[0].decide(files);
             return self.commit(edits).await.map(drop);
         };
         let edit = edits.iter_mut().find(|edit| edit.file() == id.dir).expect("the call names the directory");

@@ -22,11 +22,11 @@ use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use crate::data::{Consulted, Question};
+use crate::data::{Consulted, Inquiry};
 use crate::inode::tree::Tree;
 use crate::inode::{Provisional, Shared};
 use crate::names::list::list_locked;
-use crate::{Fs, Listed, Result, peers};
+use crate::{Fs, Listed, Result};
 
 /// A larger directory is not copied, but sent in parts of about as much as `readdir` takes at a time.
 const COPIED_ENTRIES_MAX: u64 = 8192;
@@ -122,8 +122,8 @@ pub(super) enum Names {
     Part(Bytes, bool),
 }
 
-impl Question for List {
-    const CHANNEL: Channel = peers::LIST;
+impl Inquiry for List {
+    const CHANNEL: Channel = Channel::List;
     const READS_ALL_NAMES: bool = true;
     type Answer = Names;
 

@@ -33,7 +33,6 @@ mod prepared;
 mod reading;
 mod receipt;
 mod route;
-mod sent;
 mod update;
 mod vacancy;
 
@@ -51,7 +50,6 @@ pub(super) use pending_request::{Order, PendingRequests};
 pub(crate) use receipt::CallId;
 pub(super) use receipt::Lanes;
 pub(super) use route::{Reach, Routes, TRIES_MAX};
-pub(crate) use sent::SentUpdate;
 pub use vacancy::NewName;
 
 impl crate::Fs {

@@ -25,7 +25,6 @@ use std::collections::BTreeMap;
 use std::future::pending;
 use std::time::Duration;
 
-use allmend_cluster::Channel;
 use allmend_env::{Instant, failpoint, now, reached, sleep_until, timeout};
 use allmend_format::{FileId, NodeId};
 use serde::de::DeserializeOwned;
@@ -34,7 +33,11 @@ use serde::{Deserialize, Serialize};
 use super::CallId;
 use super::reading::{Reading, Readings};
 use crate::inode::Exclusive;
-use crate::{Error, Fs, Interrupt, Lock, Result, interrupt, peers};
+use crate::peers::{Channel, Question, SentAs};
+use crate::{Error, Fs, Interrupt, Lock, Result, interrupt};
+
+const WITHDRAW: Question<PendingRequest, ()> = Question::new(Channel::Withdraw);
+const CONFIRM: Question<PendingRequest, bool> = Question::new(Channel::Confirm);
 
 /// It outlasts the queue of a busy owner, and lets a killed caller end within a second.
 const TERM: Duration = Duration::from_millis(400);
@@ -64,13 +67,15 @@ pub struct Order {
     /// A moment after which its caller has been waiting.
     seen_waiting: Option<Instant>,
     pub(super) is_accepted: bool,
+    /// For an update, the receipt that it is to leave.
+    pub(super) receipt: Option<CallId>,
 }
 
 impl Order {
     pub(super) fn new(asker: NodeId, pending_request: PendingRequest, reading: Reading) -> Self {
         let seen_waiting = reading.moment();
         let term_end = seen_waiting.map_or(Instant::ZERO, |moment| moment + TERM);
-        Self { asker, pending_request, term_end, seen_waiting, is_accepted: false }
+        Self { asker, pending_request, term_end, seen_waiting, is_accepted: false, receipt: None }
     }
 
     pub fn forwarded(call: CallId) -> Self {
@@ -98,24 +103,27 @@ pub struct PendingRequests {
 
 impl Fs {
     /// [`Fs::ask`], for a question whose answer may end with a reading.
-    pub(super) async fn ask_and_read_clock<A: DeserializeOwned>(
+    pub(super) async fn ask_and_read_clock<Q, A: DeserializeOwned>(
         &self,
         owner: NodeId,
-        channel: Channel,
-        question: &impl Serialize,
+        question: Question<Q, (A, Reading)>,
+        about: &impl SentAs<Q>,
     ) -> Option<A> {
-        let (answer, reading): (A, Reading) = self.ask(owner, channel, question).await.ok()?;
+        let (answer, reading): (A, Reading) = self.ask(owner, question, about).await.ok()?;
         self.directories.pending_requests.readings.note(owner, reading);
         Some(answer)
     }
 
     /// [`Fs::ask`], for a change. It fails, with nothing sent, if the running call has failed.
-    pub(super) async fn send_pending_request<A: DeserializeOwned>(
+    pub(super) async fn send_pending_request<Q, R, A: DeserializeOwned>(
         &self,
         (owner, pending_request): (NodeId, PendingRequest),
-        channel: Channel,
-        request: &impl Serialize,
-    ) -> Result<Option<A>> {
+        question: Question<Q, (A, Reading)>,
+        request: R,
+    ) -> Result<Option<A>>
+    where
+        (R, Reading): SentAs<Q>,
+    {
         failpoint("fs.update.sending").await;
         let pending_requests = &self.directories.pending_requests;
         let (reading, term_end) = match pending_request {
@@ -142,7 +150,7 @@ impl Fs {
         // The request is polled first, and so is sent first.
         let answer = tokio::select! {
             biased;
-            answer = self.ask_and_read_clock(owner, channel, &request) => answer,
+            answer = self.ask_and_read_clock(owner, question, &request) => answer,
             never = withdraw => never,
             () = give_up => None,
         };
@@ -154,7 +162,7 @@ impl Fs {
     async fn withdraw(&self, owner: NodeId, pending_request: PendingRequest, term_end: Instant) {
         tokio::select! {
             biased;
-            _ = self.ask::<()>(owner, peers::WITHDRAW, &pending_request) => {}
+            _ = self.ask(owner, WITHDRAW, &pending_request) => {}
             () = sleep_until(term_end) => {}
         }
     }
@@ -219,14 +227,11 @@ impl Fs {
     async fn is_confirmed(&self, Order { asker, pending_request, .. }: Order) -> bool {
         reached("an owner asked for a confirmation");
         self.counters.confirmations.update(|count| count + 1);
-        matches!(
-            Box::pin(timeout(PATIENCE, self.ask(asker, peers::CONFIRM, &pending_request))).await,
-            Ok(Ok(true))
-        )
+        matches!(Box::pin(timeout(PATIENCE, self.ask(asker, CONFIRM, &pending_request))).await, Ok(Ok(true)))
     }
 
     pub(super) fn serve_pending_requests(&self) {
-        self.serve(peers::WITHDRAW, async |fs, asker, pending_request: PendingRequest| {
+        self.serve(WITHDRAW, async |fs, asker, pending_request: PendingRequest| {
             if let Some(interrupt) =
                 fs.directories.pending_requests.served.borrow().get(&(asker, pending_request))
             {
@@ -234,7 +239,7 @@ impl Fs {
                 interrupt.raise();
             }
         });
-        self.serve(peers::CONFIRM, async |fs, _, pending_request: PendingRequest| {
+        self.serve(CONFIRM, async |fs, _, pending_request: PendingRequest| {
             let sent = fs.directories.pending_requests.sent.borrow();
             sent.get(&pending_request).is_some_and(|call| fs.keep_caller(call, Instant::ZERO))
         });

@@ -27,12 +27,12 @@ use allmend_format::{Damage, FileId};
 use allmend_locks::Mode;
 use serde::{Deserialize, Serialize};
 
-use crate::data::Question;
+use crate::data::Inquiry;
 use crate::inode::tree::Tree;
-use crate::inode::txn::{Edit, Fate, Role};
+use crate::inode::txn::{Edit, Fate};
 use crate::inode::{Exclusive, Shared, now};
 use crate::space::Reservation;
-use crate::{Error, Fs, Lock, Result, peers};
+use crate::{Error, Fs, Lock, Result};
 
 /// Asks whether an entry that hashes like `key` stands for `file`.
 #[derive(Serialize, Deserialize)]
@@ -41,8 +41,8 @@ pub(super) struct IsNamed {
     file: FileId,
 }
 
-impl Question for IsNamed {
-    const CHANNEL: Channel = peers::IS_NAMED;
+impl Inquiry for IsNamed {
+    const CHANNEL: Channel = Channel::IsNamed;
     type Answer = bool;
 
     // Whoever asks holds a file, and may not wait for another. What is prepared here concerns other files.
@@ -84,7 +84,7 @@ impl Edit<'_> {
         let fields = self.fields();
         (fields.parent, fields.prepared_key) = (dir, key.into());
         fields.set(Flag::PreparedLink, true);
-        (self.fate, self.role) = (Fate::Listed, Some(Role::Prepares));
+        self.fate = Fate::Listed;
     }
 
     /// Makes the entry under `key`, in the directory that `dir` edits, this file's fallback.

@@ -8,18 +8,14 @@ use std::collections::BTreeMap;
 
 use allmend_env::{Instant, now};
 use allmend_format::{NodeId, Slot};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 /// One part in so many of the asker's time is not counted. Clocks' rates differ by up to 2%.
 const DRIFT: u32 = 32;
 
-/// What an owner's clock has shown. It ends a message.
+/// What an owner's clock has shown.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct Reading(#[serde(deserialize_with = "unless_absent")] Option<u64>);
-
-fn unless_absent<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
-    Ok(Option::deserialize(from).unwrap_or_default())
-}
+pub(super) struct Reading(Option<u64>);
 
 impl Reading {
     pub fn now() -> Self {

@@ -1,8 +1,11 @@
-//! Receipts: how the asker of a forwarded call learns what an owner did before it died.
+//! Receipts: how an asker learns what an owner did before it died, and a successor what an owner did for its predecessor.
 //!
-//! The transaction that makes the change also writes a receipt into the directory's tree. Its key is the asker's slot
-//! and a *lane*, which the asker uses for one call at a time. So each receipt replaces an older one that nobody wants
-//! any more, and none has to be collected. The asker pins the directory meanwhile, so that it is not freed.
+//! The transaction that makes the change also writes a receipt into the directory's tree. Every forwarded call has one, and so
+//! has every update whose asker may get a successor. Its key is the asker's slot and a *lane*, which the asker uses for one
+//! call at a time. So each receipt replaces an older one that nobody wants any more, and none has to be collected.
+//!
+//! A slot's tenants take turns at [`BANKS`] sets of lanes, so a dead node's receipts outlast the next few. One that has been
+//! replaced all the same is known by the generation of that in its place, and never passes for one that was not written.
 
 use std::cell::{Cell, RefCell};
 use std::cmp::Ordering;
@@ -15,16 +18,19 @@ use allmend_locks::{Mode, Pin};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use crate::data::Question;
+use crate::data::Inquiry;
 use crate::inode::Shared;
 use crate::inode::tree::Tree;
 use crate::inode::txn::Edit;
-use crate::{Error, Fs, Lock, Renamed, Result, peers};
+use crate::{Error, Fs, Lock, Renamed, Result};
 
-/// Names one forwarded call, among all that have ever been made.
+/// More would keep a receipt for longer, but a busy directory comes to have an item for each bank of each slot.
+const BANKS: u32 = 4;
+
+/// Names one request to an owner, among all that have ever been made.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct CallId {
-    pub(super) asker: NodeId,
+    pub(crate) asker: NodeId,
     /// The directory whose owner gets the call, and which gets the receipt.
     pub(super) dir: FileId,
     lane: u32,
@@ -49,16 +55,24 @@ impl Lanes {
 pub(super) struct Lane<'a> {
     pub id: CallId,
     fs: &'a Fs,
-    _pin: Pin,
+    _pin: Option<Pin>,
 }
 
 impl<'a> Lane<'a> {
-    pub async fn take(fs: &'a Fs, dir: FileId) -> Result<Self> {
-        let _pin = fs.locks.lock(Lock::Access(dir.block()).key(), Mode::Shared).await?.pin();
-        let Lanes { in_use, last_serial } = &fs.directories.lanes;
-        let lane = (0..).find(|lane| in_use.borrow_mut().insert((dir, *lane))).expect("calls are fewer");
+    pub fn take(fs: &'a Fs, dir: FileId) -> Self {
+        let (Lanes { in_use, last_serial }, asker) = (&fs.directories.lanes, fs.cluster.me());
+        let mut bank = (asker.generation % BANKS) << 24..;
+        let lane = bank.find(|lane| in_use.borrow_mut().insert((dir, *lane))).expect("calls are fewer");
         last_serial.update(|serial| serial + 1);
-        Ok(Self { id: CallId { asker: fs.cluster.me(), dir, lane, serial: last_serial.get() }, fs, _pin })
+        Self { id: CallId { asker, dir, lane, serial: last_serial.get() }, fs, _pin: None }
+    }
+
+    /// The same for a call that holds no lock, and may ask for its own receipt. It keeps the directory from being freed.
+    pub async fn take_pinned(fs: &'a Fs, dir: FileId) -> Result<Self> {
+        let pin = fs.locks.lock(Lock::Access(dir.block()).key(), Mode::Shared).await?.pin();
+        let mut lane = Self::take(fs, dir);
+        lane._pin = Some(pin);
+        Ok(lane)
     }
 
     /// What the call did, if it happened. Its owner must be gone.
@@ -78,8 +92,8 @@ impl Drop for Lane<'_> {
 }
 
 /// Asks for the call's receipt.
-impl Question for CallId {
-    const CHANNEL: Channel = peers::RECEIPT;
+impl Inquiry for CallId {
+    const CHANNEL: Channel = Channel::Receipt;
     type Answer = Option<Renamed>;
 
     async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Option<Renamed>> {
@@ -101,7 +115,7 @@ impl CallId {
 }
 
 impl Fs {
-    /// What the `call` of a node that has ended did, if it happened. Its slot's next node may have used the lane since.
+    /// What the `call` of a node that has ended did, if it happened. A later node of its slot may have used the lane since.
     pub(crate) async fn inherited_receipt(&self, call: CallId) -> Result<Option<Renamed>> {
         match call.last_in_lane(self, &self.shared(call.dir).await?).await? {
             Some((Ordering::Greater, _)) => Err(Error::InDoubt),

@@ -21,8 +21,9 @@ use serde::de::DeserializeOwned;
 use super::access::Describe;
 use super::ownership::LULL;
 use super::reading::Reading;
-use crate::data::{Consulted, Question};
+use crate::data::{Consulted, Inquiry};
 use crate::inode::{Inode, Provisional};
+use crate::peers::Question;
 use crate::silent::restart_if_void;
 use crate::{Fs, Lock, Result};
 
@@ -152,6 +153,13 @@ pub enum Reach {
     There(NodeId),
 }
 
+/// An inquiry as it travels. The answer is `None` from a node that does not have the file.
+fn for_owner<Q: Inquiry>() -> Question<(FileId, Q), Answered<Q::Answer>> {
+    Question::new(Q::CHANNEL)
+}
+
+type Answered<A> = (Option<A>, Reading);
+
 impl Fs {
     /// The directories whose owners this node has turned to since the last call, and how often.
     pub fn take_busy_owners(&self) -> Vec<(FileId, u64)> {
@@ -242,7 +250,7 @@ impl Fs {
     }
 
     /// Locks `file` to read it, unless it is a directory whose owner answers `question` instead.
-    pub(crate) async fn consult<Q: Question>(
+    pub(crate) async fn consult<Q: Inquiry>(
         &self,
         provisional: &Provisional<'_>,
         file: FileId,
@@ -257,7 +265,7 @@ impl Fs {
         Box::pin(self.consult_slowly(provisional, file, question)).await
     }
 
-    async fn consult_slowly<Q: Question>(
+    async fn consult_slowly<Q: Inquiry>(
         &self,
         provisional: &Provisional<'_>,
         dir: FileId,
@@ -305,7 +313,7 @@ impl Fs {
     }
 
     /// Puts `question` to `owner`. `None` if that is the owner of `dir` no longer.
-    pub(crate) async fn ask_owner<Q: Question>(
+    pub(crate) async fn ask_owner<Q: Inquiry>(
         &self,
         owner: NodeId,
         dir: FileId,
@@ -314,7 +322,7 @@ impl Fs {
         let question = (dir, question);
         let answer = tokio::select! {
             biased;
-            answer = self.ask_and_read_clock::<Option<_>>(owner, Q::CHANNEL, &question) => answer,
+            answer = self.ask_and_read_clock(owner, for_owner::<Q>(), &question) => answer,
             () = self.cluster.until_blocked(|| self.cluster.is_blocked(Blockage::Recovery(owner))) => None,
         };
         match answer {
@@ -328,7 +336,7 @@ impl Fs {
     }
 
     /// The answer to `question`. The inode comes with it if the answer was read here, and may be cached.
-    pub(crate) async fn answer<Q: Question>(
+    pub(crate) async fn answer<Q: Inquiry>(
         &self,
         file: FileId,
         question: &Q,
@@ -336,7 +344,7 @@ impl Fs {
         let answer =
             async |provisional: &Provisional<'_>| match self.consult(provisional, file, question).await? {
                 Consulted::Here(locked) => {
-                    let is_durable = self.journal.is_durable(locked.rests_on.get());
+                    let is_durable = self.journal.is_durable(self.needed_to_show(&locked));
                     Ok((question.answer(self, &locked).await?, is_durable.then(|| locked.inode.clone())))
                 }
                 Consulted::There(answer) => Ok((answer, None)),
@@ -354,14 +362,14 @@ impl Fs {
     }
 
     /// Answers `Q` for the directories that this node owns.
-    pub(super) fn serve_question<Q: Question + DeserializeOwned + 'static>(&self) {
-        self.serve(Q::CHANNEL, async |fs, _, (dir, question): (FileId, Q)| {
+    pub(super) fn serve_question<Q: Inquiry + DeserializeOwned + 'static>(&self) {
+        self.serve(for_owner::<Q>(), async |fs, _, (dir, question): (FileId, Q)| {
             (fs.answer_as_owner(dir, &question).await, Reading::now())
         });
     }
 
     /// `None` unless this node owns `dir`, and after an error: the asker then takes the lock, and meets the error for itself.
-    async fn answer_as_owner<Q: Question>(&self, dir: FileId, question: &Q) -> Option<Q::Answer> {
+    async fn answer_as_owner<Q: Inquiry>(&self, dir: FileId, question: &Q) -> Option<Q::Answer> {
         if !dir.is_directory() {
             return Box::pin(self.answer_as_mapper(dir, question)).await;
         }

@@ -15,13 +15,18 @@ use serde::{Deserialize, Serialize};
 use super::Description;
 use super::pending_request::{Order, PendingRequest};
 use super::reading::Reading;
-use super::sent::SentUpdate;
-use crate::deed::{self, Deed};
+use super::receipt::{CallId, Lane};
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Provisional, now};
+use crate::intent::{self, Note};
 use crate::names::entries::Target;
+use crate::peers::{Channel, Question, SentAs};
 use crate::space::Reservation;
-use crate::{Error, Fs, Renamed, Result, peers};
+use crate::{Error, Fs, Renamed, Result, interrupt};
+
+const UPDATE: Question<Request, (Verdict, Reading)> = Question::new(Channel::Update);
+const RECEIPTED_UPDATE: Question<(CallId, Request), (Verdict, Reading)> =
+    Question::new(Channel::ReceiptedUpdate).since(13);
 
 /// An update that has been overtaken more often than this joins a batch.
 const RENEWALS_MAX: u32 = 2;
@@ -41,13 +46,26 @@ impl Step<'_> {
     }
 }
 
+/// What a call has done whose update of these `steps` has been made.
+fn outcome_of(steps: &[Step<'_>]) -> Renamed {
+    let last = &steps[steps.len() - 1];
+    match last.new {
+        Some(new) => Renamed { moved: new.file, other: last.expected.map(|it| it.file) },
+        None => Renamed::only(last.file().expect("a step changes something")),
+    }
+}
+
 type Request = (FileId, Description, Vec<Step<'static>>, Reading);
+
+impl SentAs<Request> for ((FileId, &Description, &[Step<'_>]), Reading) {}
+
+impl SentAs<(CallId, Request)> for ((CallId, (FileId, &Description, &[Step<'_>])), Reading) {}
 
 /// How an update ended. Only `Done` has changed anything.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) enum Verdict {
     Done,
-    /// The last step's name stands for this, which is not what was expected.
+    /// The last step's name stands for this, which is not what was expected, or which a convoy is waiting to replace.
     Found(Option<Target>),
     /// Some other condition has failed, or the node is not the owner.
     Declined,
@@ -78,26 +96,29 @@ impl Fs {
         self.journal.durable(self.journal.last()).await?;
         failpoint("fs.update.before_request").await;
         let witness = steps[0].file().expect("a step changes something");
-        let files = Renamed { moved: witness, other: steps.get(1).and_then(|it| Some(it.expected?.file)) };
-        deed::note(|| {
-            SentUpdate::of(self, dir, witness, steps).map_or(Deed::Unknown, |it| Deed::Updated(files, it))
-        });
-        let verdict = self.await_verdict(owner, (dir, description), witness, steps).await?;
-        deed::note(|| if verdict == Verdict::Done { Deed::Landed(files) } else { Deed::Nothing });
+        let is_too_old = self.cluster.protocol_with(owner).is_some_and(|it| it < RECEIPTED_UPDATE.since);
+        let lane = (interrupt::intent().is_some() && !is_too_old).then(|| Lane::take(self, dir));
+        let receipt = lane.as_ref().map(|lane| lane.id);
+        intent::note(Some(receipt.map_or(Note::AskedBlindly, Note::Asked)));
+        let verdict = self.await_verdict((owner, receipt), (dir, description), witness, steps).await?;
+        intent::note_answer((verdict == Verdict::Done).then(|| outcome_of(steps)));
         Ok(verdict)
     }
 
     async fn await_verdict(
         &self,
-        owner: NodeId,
+        (owner, receipt): (NodeId, Option<CallId>),
         (dir, description): (FileId, &Description),
         witness: FileId,
         steps: &[Step<'_>],
     ) -> Result<Verdict> {
-        let (pending_request, request) = (PendingRequest::Update(witness), (dir, description, steps));
+        let (to, request) = ((owner, PendingRequest::Update(witness)), (dir, description, steps));
+        let answer = match receipt {
+            Some(id) => Box::pin(self.send_pending_request(to, RECEIPTED_UPDATE, (id, request))).await,
+            None => self.send_pending_request(to, UPDATE, request).await,
+        };
         // The links of an interrupted call must still be resolved. It fails at its next try.
-        let Ok(verdict) = self.send_pending_request((owner, pending_request), peers::UPDATE, &request).await
-        else {
+        let Ok(verdict) = answer else {
             return Ok(Verdict::Declined);
         };
         failpoint("fs.update.after_answer").await;
@@ -119,20 +140,32 @@ impl Fs {
     }
 
     pub(super) fn serve_updates(&self) {
-        self.serve(peers::UPDATE, async |fs, asker, (dir, description, steps, reading): Request| {
-            let Some(file) = steps.first().and_then(Step::file) else {
-                return (Verdict::Declined, Reading::now());
-            };
-            let order = Order::new(asker, PendingRequest::Update(file), reading);
-            let serve = Box::pin(fs.serve_update(order, dir, description, steps));
-            let verdict = match fs.run_pending_request(asker, order.pending_request, serve).await {
-                // The change may yet be replayed, so this node, which is stopping, must not deny it.
-                Err(Error::Stopped) => fs.fall_silent().await,
-                verdict => verdict.unwrap_or(Verdict::Declined),
-            };
-            failpoint("fs.update.owner_before_answer").await;
-            (verdict, Reading::now())
+        self.serve(UPDATE, async |fs, asker, request| fs.answer_update(asker, None, request).await);
+        self.serve(RECEIPTED_UPDATE, async |fs, asker, (id, request)| {
+            fs.answer_update(asker, Some(id), request).await
         });
+    }
+
+    async fn answer_update(
+        &self,
+        asker: NodeId,
+        receipt: Option<CallId>,
+        (dir, description, steps, reading): Request,
+    ) -> (Verdict, Reading) {
+        let is_own = receipt.is_none_or(|id| (id.asker, id.dir) == (asker, dir));
+        let Some(file) = steps.first().and_then(Step::file).filter(|_| is_own) else {
+            return (Verdict::Declined, Reading::now());
+        };
+        let mut order = Order::new(asker, PendingRequest::Update(file), reading);
+        order.receipt = receipt;
+        let serve = Box::pin(self.serve_update(order, dir, description, steps));
+        let verdict = match self.run_pending_request(asker, order.pending_request, serve).await {
+            // The change may yet be replayed, so this node, which is stopping, must not deny it.
+            Err(Error::Stopped) => self.fall_silent().await,
+            verdict => verdict.unwrap_or(Verdict::Declined),
+        };
+        failpoint("fs.update.owner_before_answer").await;
+        (verdict, Reading::now())
     }
 
     async fn serve_update(
@@ -217,11 +250,20 @@ impl Fs {
         let space = Reservation::empty(&self.pool);
         let (time, mut edit) = (now(), Edit::new(self, dir, &space));
         for (step, steps_left) in steps.iter().zip((0..steps.len()).rev()) {
+            // A node that keeps replacing its own last file would otherwise be ahead of the convoy every time.
+            let gives_way = steps_left == 0
+                && step.expected.is_some()
+                && self.directories.convoys.awaits(dir.id, &step.name);
             match edit.tree.find(&step.name).await? {
-                found if found == step.expected => edit.set_entry(&step.name, step.new, time).await?,
+                found if found == step.expected && !gives_way => {
+                    edit.set_entry(&step.name, step.new, time).await?
+                }
                 found if steps_left == 0 => return Ok(Verdict::Found(found)),
                 _ => return Ok(Verdict::Declined),
             }
+        }
+        if let Some(id) = order.receipt {
+            edit.write_receipt(id, outcome_of(steps)).await?;
         }
         Ok(if self.commit_for(order, &[dir], [edit]).await? { Verdict::Done } else { Verdict::Declined })
     }

@@ -71,6 +71,11 @@ impl Fs {
         batch
     }
 
+    /// Fetches the locks and the inodes of `files`, where that holds up no other node.
+    pub(crate) async fn prefetch_inodes(&self, files: Vec<FileId>) {
+        self.prefetch(files.into_iter().map(|file| (file, (Mode::Shared, false))).collect()).await;
+    }
+
     /// Asks for all locks of `batch` at once, and loads the files as the grants come in. Returns how many were refused.
     async fn prefetch(&self, batch: Batch) -> usize {
         let lock = async |(&file, &(mode, _)): (&FileId, &(Mode, bool))| {

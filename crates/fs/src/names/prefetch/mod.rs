@@ -37,6 +37,9 @@ impl Fs {
     /// Notes that a lookup has found `file` as `name` in `dir`, and is about to want its attributes.
     pub(super) fn note_lookup(&self, dir: FileId, name: &[u8], file: FileId) {
         let is_miss = !self.note_place(file, dir);
+        if is_miss && file.is_directory() {
+            self.follow_from(dir, file);
+        }
         self.note_use((dir, name), file, Intent::Stat, is_miss);
     }
 

@@ -1,19 +1,23 @@
 //! Turning an item of a walk's agenda into the files that it stands for, without asking any node for a directory.
 //!
 //! Where misses follow a known order, what comes next in it is planned. Where they follow none, a directory is planned
-//! once they have cost as much as all of it would, and never for removal.
+//! once they have cost as much as all of it would, and never for removal or among files that are being written.
 
 use std::ops::ControlFlow;
+use std::rc::Rc;
+use std::time::Duration;
 
 use allmend_env as env;
 use allmend_format::FileId;
 use allmend_format::item::{CONTENT, DirEntry};
+use allmend_locks::Mode;
 
 use super::order::Entry;
 use super::visits::{MISSES_KEPT, Misses};
 use super::walk::{FILES_PER_MISS, Intent, Item, SharedWalk};
-use crate::Fs;
 use crate::inode::tree::Tree;
+use crate::inode::{Inode, age};
+use crate::{Fs, Lock};
 
 /// How many entries are read under one guard.
 const PIECE_ENTRIES: usize = 4000;
@@ -36,6 +40,10 @@ const FILES_MIN: usize = 4;
 /// Locks of different creators share no messages, so only the waiting is saved. A miss earns so many of those, once
 /// there have been as many misses.
 const STRANGERS_PER_MISS: usize = 8;
+
+/// A file that was written this long after its birth, and this lately, is likely to be written again.
+const FIRST_WRITING_MAX: Duration = Duration::from_secs(2);
+const WRITTEN_LATELY: Duration = Duration::from_secs(60);
 
 /// A subdirectory that is entered in no known order earns so many others.
 const SIBLINGS_PER_ENTRY: usize = 8;
@@ -120,12 +128,23 @@ impl Fs {
                 (order.onwards(path.last(), others), rest.filter(|_| kind == 0))
             }
             None if intent == Intent::Remove || rest.is_some() || is_hot => return None,
+            None if misses.latest.iter().any(|(file, _)| self.is_like_a_log(*file)) => return None,
             None => (worth_a_guess(&misses, &others)?, None),
         };
         if kind == 0 {
             walks.planned(dir, walk, intent);
         }
         Some(each(files, intent).chain(rest.map(|from| Item::Rest { dir, from, intent })).collect())
+    }
+
+    /// Whether `file` keeps being written. Those beside it are then being written too, and each would have to be taken back.
+    fn is_like_a_log(&self, file: FileId) -> bool {
+        let has_been_rewritten = |inode: &Rc<Inode>| {
+            let (fields, written) = (inode.fields(), age(inode.fields().modified));
+            written < WRITTEN_LATELY && age(fields.born) > written + FIRST_WRITING_MAX
+        };
+        self.locks.holds(Lock::File(file).key()) == Some(Mode::Exclusive)
+            || self.inodes.borrow().get(&file).is_some_and(has_been_rewritten)
     }
 
     async fn plan_tree(&self, walk: &SharedWalk, dir: FileId, from: u64) -> Option<Vec<Item>> {

@@ -15,9 +15,6 @@ use super::walk::Intent;
 use crate::inode::Exclusive;
 use crate::{Fs, Lock, peers};
 
-/// The version of the protocol that has brought the question.
-const SINCE: u16 = 11;
-
 /// How many of its latest files a creator remembers, and how many it names at a time.
 const MADE_MAX: usize = 4096;
 const SERIES_MAX: usize = 128;
@@ -91,7 +88,7 @@ impl Fs {
         let is_answering = |node: &_| self.cluster.view().standing(*node).is_some_and(|it| !it.is_silent());
         let creator = file.creator().filter(|it| *it != self.cluster.me()).filter(is_answering)?;
         let question = (dir, file);
-        let ask = self.ask_since::<Vec<FileId>>(SINCE, creator, peers::SERIES, &question);
+        let ask = self.ask(creator, peers::SERIES, &question);
         let mut series = env::timeout(PATIENCE, ask).await.ok()?.ok()?;
         series.retain(|it| !it.is_directory() && self.is_plausible(*it));
         // A program that has looked before it removes has shown where its share ends. The rest may be another's.

@@ -1,8 +1,8 @@
 //! Prefetching along a *trail*: a run of directories that hold nothing but the next.
 //!
 //! Whoever enters the first is all but sure to want the rest, and would wait for their locks one after
-//! another. The node that made them knows the whole trail, and sends it along with the first one's lock;
-//! otherwise it is found a step at a time.
+//! another. The node that made them knows the whole trail, and sends it along with the first one's lock, and with that of a
+//! small directory above. From there all of it takes the messages of one lock. Otherwise it is found a step at a time.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -29,9 +29,18 @@ impl Fs {
         }
     }
 
+    /// The same for the trail below `first`, whose own lock is about to be asked for, if its `parent` has told of one.
+    pub(super) fn follow_from(&self, parent: FileId, first: FileId) {
+        let trail = self.inodes.borrow().get(&parent).and_then(|parent| parent.take_trail_of(first));
+        self.follow(trail.unwrap_or_default());
+    }
+
     /// Fetches `dir`, and gives its lock up again unless it is soon used. If this node died, other nodes
     /// would have to wait for every lock that it had.
     async fn warm_briefly(self: Rc<Self>, dir: FileId) {
+        if self.is_loaded(dir) {
+            return;
+        }
         let (fs, began) = (self.this.clone(), env::now());
         if self.warm(dir).await {
             env::reached("a directory was fetched ahead on a trail");

@@ -75,6 +75,8 @@ fn a_publish_is_two_requests_besides_the_lookups() {
                 fs.rename(dir, b"part", dir, frame.as_bytes(), Rename::Replace).await.unwrap();
             })
         };
+        // The asker has just mounted, and its last calls about locks would be counted.
+        sleep(Duration::from_millis(20)).await;
         publish("first").await;
         // Two of the three lookups are questions. The asker knows the name that it has just given.
         assert_eq!(rise(&owner, "/cluster/messages_received", publish("second")).await, 2 + 2);
@@ -243,6 +245,32 @@ fn renames_onto_one_name_are_confirmed_side_by_side() {
         let (each, round_trip) = ((sim::elapsed() - began) / (15 * 20), Duration::from_millis(2));
         assert!(each < round_trip * 2 / 3, "{each:?}");
     });
+}
+
+#[test]
+fn a_node_that_keeps_replacing_its_own_file_does_not_keep_others_from_that_name() {
+    for seed in 0..8 {
+        on_volume_with_slots(seed, 16, 512 * MIB, async |rig| {
+            let (nodes, dir) = crowd(rig).await;
+            let publish = |part: usize, times| {
+                nodes[part].run(async move |fs| {
+                    let (part, began) = (part.to_string(), sim::elapsed());
+                    for _ in 0..times {
+                        put(fs, dir, &part, b"frame").await.unwrap();
+                        fs.find_target(dir, b"latest").await;
+                        fs.rename(dir, part.as_bytes(), dir, b"latest", Rename::Replace).await.unwrap();
+                    }
+                    sim::elapsed() - began
+                })
+            };
+            let others = async {
+                sleep(Duration::from_millis(20)).await;
+                join_all((2..6).map(|part| publish(part, 1))).await
+            };
+            let waits = tokio::join!(publish(1, 50), others).1;
+            assert!(waits.iter().all(|wait| *wait < Duration::from_millis(60)), "seed {seed}: {waits:?}");
+        });
+    }
 }
 
 #[test]

@@ -111,6 +111,9 @@ fn and_so_are_moves_that_it_makes_into_another_directory() {
                 join_all((0..JOBS).map(job)).await
             })
         };
-        assert_no_jam(join_all(askers.iter().enumerate().map(work)).await);
+        let waits = join_all(askers.iter().enumerate().map(work)).await;
+        // Nor do those of one node, which all need the same other directory.
+        assert!(waits.concat().iter().all(|wait| *wait < ROUND_TRIP * JOBS as u32 / 2), "{waits:?}");
+        assert_no_jam(waits);
     });
 }

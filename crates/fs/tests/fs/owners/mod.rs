@@ -26,7 +26,11 @@ const AFTER: [&str; 4] = ["a=a b=b c=", "b=b", "b=b c=a", "b=a"];
 
 /// Two nodes, and a directory with the files `a` and `b` that the first of them holds.
 pub async fn owned_directory(rig: &Rig) -> (Node, Node, FileId) {
-    let (owner, asker) = (rig.mount().await, rig.mount().await);
+    directory_owned_by(rig.mount().await, rig).await
+}
+
+async fn directory_owned_by(owner: Node, rig: &Rig) -> (Node, Node, FileId) {
+    let asker = rig.mount().await;
     let dir = asker.run(async |fs| {
         let dir = mkdir(fs, fs.root(), "hot").await;
         put(fs, dir, "a", b"a").await.unwrap();

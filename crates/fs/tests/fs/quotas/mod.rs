@@ -20,12 +20,12 @@ fn files(limit: u64) -> LimitChange {
     LimitChange { files: NewLimit::Set(limit), ..LimitChange::default() }
 }
 
-fn bytes(limit: u64) -> LimitChange {
+pub fn bytes(limit: u64) -> LimitChange {
     LimitChange { blocks: NewLimit::Set(limit / 4096), ..LimitChange::default() }
 }
 
 /// Sets a quota, and waits until its files have been counted.
-async fn set(fs: &Fs, dir: FileId, change: LimitChange) {
+pub async fn set(fs: &Fs, dir: FileId, change: LimitChange) {
     fs.set_quota(dir, change).await.unwrap();
     until_relabelled(fs).await;
 }

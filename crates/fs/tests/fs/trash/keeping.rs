@@ -189,75 +189,99 @@ fn a_shared_directory_above_a_trash_is_kept_for_its_paths() {
     }
 }
 
+async fn save_and_remove(node: &Node, top: FileId, version: u8) {
+    let save = node.run(async move |fs| {
+        put(fs, top, "scene", &[version]).await.unwrap();
+        fs.unlink(top, b"scene").await.unwrap();
+    });
+    save.await;
+    sleep(Duration::from_millis(100)).await;
+}
+
+/// The version that comes back, unless the restore refuses to choose.
+async fn restored_version(node: &Node, top: FileId, trusts_clocks: bool) -> Option<u8> {
+    let undo = node.run(async move |fs| {
+        let query = TrashQuery {
+            path: names("scene"),
+            since: None,
+            before: None,
+            trusts_clocks,
+            action: TrashAction::Restore,
+        };
+        match obstacles(TrashJob::new(top, query).unwrap().finish(fs, &Root).await.unwrap())[..] {
+            [Obstacle::Unordered] => None,
+            _ => Some(contents(fs, find(fs, top, "scene").await.unwrap()).await[0]),
+        }
+    });
+    undo.await
+}
+
 #[test]
-fn the_latest_version_comes_back_whatever_the_clocks_show() {
-    for skews in [&[3600, 0][..], &[0, -3600], &[3600, 0, 0], &[0, -3600, 0], &[0, 0, -3], &[3600, 0, -3600]]
-    {
+fn a_restore_chooses_between_two_nodes_removals_only_if_told_to_trust_their_clocks() {
+    for (skews, by_clocks) in [([0, 0], 1), ([3600, 0], 0), ([0, -3600], 0), ([0, -3], 0)] {
         on_volume(256 * MIB, async move |rig| {
-            let mut nodes = Vec::new();
-            for skew in skews {
-                nodes.push(rig.mount().await);
-                nodes[nodes.len() - 1].host.step_wall_clock(*skew);
-            }
+            let nodes = [rig.mount().await, rig.mount().await];
             let top = nodes[0].run(async |fs| show(fs, WEEK).await).await;
-            for (version, node) in (0..).zip(&nodes) {
-                let save = node.run(async move |fs| {
-                    put(fs, top, "scene", &[version]).await.unwrap();
-                    fs.unlink(top, b"scene").await.unwrap();
-                });
-                save.await;
+            for (version, (node, skew)) in (0..).zip(nodes.iter().zip(skews)) {
+                node.host.step_wall_clock(skew);
+                save_and_remove(node, top, version).await;
             }
-            let undo = nodes[1].run(async move |fs| {
-                restore(fs, "show/scene").await;
-                contents(fs, find(fs, top, "scene").await.unwrap()).await
-            });
-            assert_eq!(undo.await, [skews.len() as u8 - 1], "an older version: {skews:?}");
+            assert_eq!(restored_version(&nodes[1], top, false).await, None, "{skews:?}");
+            assert_eq!(restored_version(&nodes[1], top, true).await, Some(by_clocks), "{skews:?}");
         });
     }
 }
 
 #[test]
-fn so_it_does_if_each_remover_was_alone() {
-    allmend_env::known_bug("a-wrong-clock-restores-an-older-version", "an older version", || {
-        on_volume(256 * MIB, async |rig| {
+fn one_slots_latest_removal_comes_back_unless_its_clock_has_gone_back() {
+    for (skew, expected) in [(0, Some(2)), (3600, None), (5, None)] {
+        on_volume(256 * MIB, async move |rig| {
             let first = rig.mount().await;
             let top = first.run(async |fs| show(fs, WEEK).await).await;
-            let save = async move |fs: &Fs, version| {
-                put(fs, top, "scene", &[version]).await.unwrap();
-                fs.unlink(top, b"scene").await.unwrap();
-            };
-            first.host.step_wall_clock(3600);
-            first.run(async move |fs| save(fs, 0).await).await;
-            rig.unmount(&first).await;
-            let second = rig.mount().await;
-            let undo = second.run(async move |fs| {
-                save(fs, 1).await;
-                restore(fs, "show/scene").await;
-                contents(fs, find(fs, top, "scene").await.unwrap()).await
-            });
-            assert_eq!(undo.await, [1], "an older version");
+            save_and_remove(&first, top, 0).await;
+            first.host.step_wall_clock(skew);
+            save_and_remove(&first, top, 1).await;
+            first.host.step_wall_clock(-skew);
+            save_and_remove(&first, top, 2).await;
+            assert_eq!(restored_version(&rig.mount().await, top, false).await, expected, "{skew}");
         });
+    }
+}
+
+#[test]
+fn no_older_version_comes_back_if_each_remover_was_alone() {
+    on_volume(256 * MIB, async |rig| {
+        let first = rig.mount().await;
+        let top = first.run(async |fs| show(fs, WEEK).await).await;
+        first.host.step_wall_clock(3600);
+        save_and_remove(&first, top, 0).await;
+        rig.unmount(&first).await;
+        let second = rig.mount().await;
+        save_and_remove(&second, top, 1).await;
+        assert_eq!(restored_version(&second, top, false).await, None);
     });
 }
 
 #[test]
-fn a_slow_clock_stays_outvoted_while_the_third_node_is_away() {
-    on_volume(256 * MIB, async |rig| {
-        let (remover, slow, third) = (rig.mount().await, rig.mount().await, rig.mount().await);
-        slow.host.step_wall_clock(-8);
-        let top = remover.run(async |fs| show(fs, WEEK).await).await;
-        sleep(Duration::from_secs(10)).await;
-        let save = async move |fs: &Fs, version| {
-            put(fs, top, "scene", &[version]).await.unwrap();
-            fs.unlink(top, b"scene").await.unwrap();
-        };
-        remover.run(async move |fs| save(fs, 0).await).await;
-        rig.unmount(&third).await;
-        let undo = remover.run(async move |fs| {
-            save(fs, 1).await;
-            restore(fs, "show/scene").await;
-            contents(fs, find(fs, top, "scene").await.unwrap()).await
+fn nor_if_its_remover_died_before_filing_it() {
+    for skew in [3600, 2, -3600] {
+        on_volume(256 * MIB, async move |rig| {
+            let (doomed, survivor) = (rig.mount().await, rig.mount().await);
+            let top = doomed.run(async |fs| show(fs, WEEK).await).await;
+            doomed.host.step_wall_clock(skew);
+            let remove = doomed.run(async move |fs| {
+                put(fs, top, "scene", &[0]).await.unwrap();
+                fs.unlink(top, b"scene").await.unwrap();
+                fs.sync().await.unwrap();
+            });
+            remove.await;
+            rig.kill(&doomed);
+            save_and_remove(&survivor, top, 1).await;
+            assert_eq!(restored_version(&survivor, top, false).await, None, "{skew}");
+            if skew < 0 {
+                save_and_remove(&survivor, top, 2).await;
+                assert_eq!(restored_version(&survivor, top, false).await, Some(2));
+            }
         });
-        assert_eq!(undo.await, [1]);
-    });
+    }
 }

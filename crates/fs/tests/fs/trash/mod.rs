@@ -44,7 +44,7 @@ fn names(path: &str) -> Vec<Vec<u8>> {
 }
 
 async fn run(fs: &Fs, caller: &dyn Caller, path: &str, action: TrashAction) -> Vec<TrashEvent> {
-    let query = TrashQuery { path: names(path), since: None, before: None, action };
+    let query = TrashQuery { path: names(path), since: None, trusts_clocks: false, before: None, action };
     TrashJob::new(fs.root(), query).unwrap().finish(fs, caller).await.unwrap()
 }
 

@@ -186,7 +186,8 @@ impl Model {
 
     async fn restore(&mut self, fs: &Fs, uid: u32, path: &str, to: Option<&String>) -> Result<(), Error> {
         let job = async |action| {
-            let query = TrashQuery { path: names(path), since: None, before: None, action };
+            let query =
+                TrashQuery { path: names(path), since: None, trusts_clocks: true, before: None, action };
             TrashJob::new(fs.root(), query).unwrap().finish(fs, &user(uid)).await
         };
         let shown = job(TrashAction::List).await?;

@@ -51,7 +51,13 @@ fn a_directory_outside_the_period_comes_back_for_a_file_within_it() {
         sleep(SWEPT).await;
         let before = Some(allmend_env::wall_clock());
         remove_tree(fs, open, "SHOT").await;
-        let query = TrashQuery { path: names("show"), since: None, before, action: TrashAction::Restore };
+        let query = TrashQuery {
+            path: names("show"),
+            since: None,
+            trusts_clocks: false,
+            before,
+            action: TrashAction::Restore,
+        };
         TrashJob::new(fs.root(), query).unwrap().finish(fs, &Root).await.unwrap();
         let paths = Vec::from_iter(describe(fs, open).await.into_keys());
         assert_eq!(paths, ["/SHOT", "/SHOT/ANIM", "/SHOT/ANIM/scene"]);
@@ -80,8 +86,11 @@ fn a_second_run_finishes_a_restore_that_a_quota_has_stopped() {
                 fs.set_quota(tree, LimitChange { files, ..LimitChange::default() }).await.unwrap();
                 until_relabelled(fs).await;
                 let (path, action) = (names("show/OPEN/SHOT"), action.clone());
-                let mut job =
-                    TrashJob::new(fs.root(), TrashQuery { path, since: None, before: None, action }).unwrap();
+                let mut job = TrashJob::new(
+                    fs.root(),
+                    TrashQuery { path, since: None, trusts_clocks: false, before: None, action },
+                )
+                .unwrap();
                 while !job.has_ended()
                     && let Ok(events) = job.step(fs, &BOB).await
                 {

@@ -21,8 +21,13 @@ fn the_trash_counts_against_no_quota_and_a_restore_does() {
             fs.unlink(top, b"frame").await.unwrap();
         }
         put(fs, top, "other", b"x").await.unwrap();
-        let query =
-            TrashQuery { path: names("show"), since: None, before: None, action: TrashAction::Restore };
+        let query = TrashQuery {
+            path: names("show"),
+            since: None,
+            trusts_clocks: false,
+            before: None,
+            action: TrashAction::Restore,
+        };
         assert!(matches!(
             TrashJob::new(fs.root(), query).unwrap().finish(fs, &Root).await,
             Err(Error::OverQuota)

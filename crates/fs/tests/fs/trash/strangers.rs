@@ -74,24 +74,27 @@ fn an_immutable_file_gets_no_name_from_the_trash() {
     });
 }
 
-fn remove_and_open(skews: [i64; 2], leaves_after: Option<Duration>) {
+fn remove_and_open(skews: [i64; 2], leaves_after: Option<Duration>, is_killed: bool) {
     for is_moved in [false, true] {
         on_volume(256 * MIB, async move |rig| {
             let (remover, opener) = (rig.mount().await, rig.mount().await);
             remover.host.step_wall_clock(skews[0]);
             opener.host.step_wall_clock(skews[1]);
-            let remove = remover.run(async |fs| {
+            let remove = remover.run(async move |fs| {
                 let top = show(fs, WEEK).await;
                 let private = anns(fs, top, "PRIVATE", 0o700).await;
                 let bids = anns(fs, private, "BIDS", 0o755).await;
                 anns(fs, bids, "budget", 0o644).await;
                 fs.remove_for(bids, b"budget", false, &ANN).await.unwrap();
+                if is_killed {
+                    fs.sync().await.unwrap();
+                }
                 (top, private)
             });
             let (top, private) = remove.await;
             if let Some(pause) = leaves_after {
                 sleep(pause).await;
-                rig.unmount(&remover).await;
+                if is_killed { rig.kill(&remover) } else { rig.unmount(&remover).await }
             }
             let open = opener.run(async move |fs| {
                 let public = SetAttr { permissions: Some(0o755), ..SetAttr::default() };
@@ -110,14 +113,43 @@ fn remove_and_open(skews: [i64; 2], leaves_after: Option<Duration>) {
 #[test]
 fn what_was_removed_before_an_opening_stays_secret_whatever_the_clocks_show() {
     for skews in [[3600, 0], [0, -3600]] {
-        remove_and_open(skews, None);
-        remove_and_open(skews, Some(Duration::from_millis(100)));
+        remove_and_open(skews, None, false);
+        remove_and_open(skews, Some(Duration::from_millis(100)), false);
     }
 }
 
 #[test]
 fn nor_does_a_wrong_clock_show_it_whose_node_leaves_at_once() {
     for skews in [[3600, 0], [0, -3600]] {
-        remove_and_open(skews, Some(Duration::ZERO));
+        remove_and_open(skews, Some(Duration::ZERO), false);
     }
+}
+
+#[test]
+fn nor_one_whose_node_has_just_died() {
+    remove_and_open([3600, 0], Some(Duration::from_millis(10)), true);
+}
+
+#[test]
+fn nor_one_whose_node_was_alone_and_died() {
+    on_volume(256 * MIB, async |rig| {
+        let remover = rig.mount().await;
+        remover.host.step_wall_clock(3600);
+        let remove = remover.run(async |fs| {
+            let private = anns(fs, show(fs, WEEK).await, "PRIVATE", 0o700).await;
+            anns(fs, private, "budget", 0o644).await;
+            fs.remove_for(private, b"budget", false, &ANN).await.unwrap();
+            fs.sync().await.unwrap();
+            private
+        });
+        let private = remove.await;
+        rig.kill(&remover);
+        let opener = rig.mount().await;
+        let open = opener.run(async move |fs| {
+            fs.setattr(private, SetAttr { permissions: Some(0o755), ..SetAttr::default() }).await.unwrap();
+            assert_eq!(listed(fs, &ANN, "show").await.len(), 1);
+            assert!(listed(fs, &BOB, "show").await.is_empty());
+        });
+        open.await;
+    });
 }

@@ -33,7 +33,7 @@ fn a_name_is_not_expired_before_the_thread_that_is_to_trust_it_has_run() {
 fn no_gate_opens_once_a_lease_has_been_found_void() {
     play(async |_, cache, inode| {
         let root = trust_in_root(cache, inode);
-        let opens = || !cache.open_gate(&root, now() + WAIT_MAX, THREAD, true).length.is_zero();
+        let opens = || !cache.open_gate(&root, now() + WAIT_MAX, THREAD).length.is_zero();
         assert!(opens());
         cache.doubt_all_names();
         assert!(!opens());

@@ -24,8 +24,7 @@ use crate::cache::inodes::Inode;
 use crate::cache::receipts::WAIT_MAX;
 use crate::cache::{Cache, count};
 
-/// How long the way to an inode may be blocked before that counts as out of reach. An ordinary user's way leads through
-/// the lock of the root directory, which the very call that waits for the write-backs may hold.
+/// How long the way to an inode may be blocked before that counts as out of reach.
 const BLOCKED_MAX: Duration = Duration::from_secs(5);
 
 /// How many write-backs have arrived, and how many have been done, of all files together.
@@ -82,7 +81,7 @@ impl Cache {
         let (mut patience, mut blocked, mut was_out_of_reach) = (8 * RETRY, Duration::ZERO, false);
         loop {
             self.finish_sent_write_backs(inode.file.pages()).await;
-            if self.features.drops_after_write_back || !self.is_in_use(inode) {
+            if self.features.habits.drops_after_write_back || !self.is_in_use(inode) {
                 return Ok(());
             }
             // While there is a copy, this call waits for the inode's lock, which may not come before we are done. So

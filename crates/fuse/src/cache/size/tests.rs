@@ -34,6 +34,14 @@ pub struct Slow {
     lacks_inode: Cell<bool>,
     /// Whether the inode's lock is free. `None` if the node cannot reach the inode.
     is_unlocked: Cell<Option<bool>>,
+    /// Each grant that the watchdog knows of has a clone.
+    pub grants: Rc<()>,
+    /// The inode's mode and owner. `None` if the node cannot reach it.
+    pub rights: Cell<Option<crate::kernel::Rights>>,
+    /// What the node's own `stat` makes of them.
+    pub rights_after_stat: Cell<Option<crate::kernel::Rights>>,
+    /// How often the node has looked at them.
+    pub looks: Cell<u32>,
 }
 
 /// Plays `scene` with an empty file that is open.
@@ -41,21 +49,22 @@ pub fn play(scene: impl AsyncFnOnce(&Slow, &Cache, &Rc<Inode>)) {
     play_on_kernel(true, scene);
 }
 
+fn handles() -> allmend_fs::FileHandles {
+    allmend_fs::FileHandles::new(allmend_format::SealKey([0; 16]), FileId::offline(BlockAddr(1)))
+}
+
 fn play_on_kernel(drops_after_write_back: bool, scene: impl AsyncFnOnce(&Slow, &Cache, &Rc<Inode>)) {
     Sim::new(0).block_on(async {
         let (kernel, file) = (Rc::new(Slow::default()), |block| FileId::offline(BlockAddr(block)));
         let features = Features {
-            asks_for_handles: false,
             expires_dentries: true,
             maps_direct_files: true,
-            drops_after_write_back,
-            copies_raise_size: false,
-            rereads_from_start: false,
-            keeps_position: false,
+            caches_reads: false,
+            habits: crate::Habits { drops_after_write_back, ..Default::default() },
             tells_of_syncs: true,
             cuts_writes_at_pages: None,
         };
-        let cache = Cache::new(kernel.clone(), features, file(1), None);
+        let cache = Cache::new(kernel.clone(), features, file(1), handles());
         let inode = cache.inodes.borrow_mut().add(file(2), Attributes::new(Attr::default()));
         inode.opens.set(1);
         scene(&kernel, &cache, &inode).await;
@@ -70,7 +79,7 @@ fn no_smaller_size_is_given_while_a_notification_that_a_write_has_overtaken_may_
             cache.extended_by(inode, 8192, 7);
             kernel.size.set(8192);
             cache.receipts.heard_from(7);
-            cache.begin_fill(inode, 4096..8192, 1)
+            cache.begin_fill(inode, 4096..8192, 1, 0)
         };
         let _fill = futures::join!(cache.raise_size(inode, 8192, true), write_and_fault);
         cache.await_size(inode).await;
@@ -81,9 +90,21 @@ fn no_smaller_size_is_given_while_a_notification_that_a_write_has_overtaken_may_
 }
 
 #[test]
+fn a_raise_ends_though_the_file_system_has_given_up_on_it() {
+    play(async |kernel, cache, inode| {
+        assert!(timeout(RETRY, allmend_fs::KernelCache::extended(cache, inode.file.id, 8192)).await.is_err());
+        cache.extended_by(inode, 8192, 7);
+        kernel.size.set(8192);
+        cache.receipts.heard_from(7);
+        sleep(4 * WAIT_MAX).await;
+        assert!(inode.size.is_up_to(8192, true));
+    });
+}
+
+#[test]
 fn a_write_does_not_raise_the_size_behind_a_thread_that_is_still_lowering_it() {
     play(async |kernel, cache, inode| {
-        let _fill = cache.begin_fill(inode, 0..4096, 1);
+        let _fill = cache.begin_fill(inode, 0..4096, 1, 0);
         cache.lowered_by(inode, 0, 6);
         let mut write = std::pin::pin!(cache.written_by(inode, 0..8192, 7));
         assert!(timeout(PATIENCE, &mut write).await.is_err());
@@ -126,12 +147,11 @@ fn no_page_is_filled_past_the_end_while_a_writer_sleeps_before_it_raises_the_siz
     play(async |kernel, cache, inode| {
         cache.written_by(inode, 8192..8200, 7).await;
         assert_eq!(cache.measure(inode).await, Some(0));
-        let (_read_ahead, arrived) = (cache.begin_fill(inode, 0..16384, 1), now());
-        let spoilt =
-            || [0..16384, 4096..8192, 8192..12288].map(|it| cache.would_be_spoilt(inode, &it, &[], arrived));
+        let _read_ahead = cache.begin_fill(inode, 0..16384, 1, 0);
+        let spoilt = || [0..16384, 4096..8192, 8192..12288].map(|it| cache.would_be_spoilt(inode, &it, &[]));
         assert_eq!(spoilt(), [true; 3]);
         sleep(PATIENCE).await;
-        assert_eq!(spoilt(), [true, true, false], "it may be waiting for the last of these");
+        assert_eq!(spoilt(), [true; 3], "a read could have even the page that it waits for in hand");
         kernel.has_let_all_run.set(true);
         sleep(PATIENCE).await;
         assert!(spoilt() == [false; 3] && !inode.size.is_up_to(0, true));
@@ -143,12 +163,14 @@ fn no_time_lets_a_fill_pass_a_writer_that_still_has_the_inodes_lock() {
     play(async |kernel, cache, inode| {
         kernel.is_unlocked.set(Some(false));
         cache.written_by(inode, 8192..8200, 7).await;
-        let (_fill, arrived) = (cache.begin_fill(inode, 4096..8192, 1), now());
+        let _fill = cache.begin_fill(inode, 4096..8192, 1, 0);
         for _ in 0..60 {
-            assert!(cache.would_be_spoilt(inode, &(4096..8192), &[], arrived));
+            assert!(cache.would_be_spoilt(inode, &(4096..8192), &[]));
             sleep(WAIT_MAX).await;
         }
-        assert!(!cache.would_be_spoilt(inode, &(8192..12288), &[], arrived), "it may be asleep on this page");
+        assert!(
+            cache.would_be_spoilt(inode, &(8192..12288), &[]) && inode.may_keep_writer_from(&(8192..12288))
+        );
     });
 }
 
@@ -156,11 +178,10 @@ fn no_time_lets_a_fill_pass_a_writer_that_still_has_the_inodes_lock() {
 fn expect_doubt(after: Duration) {
     play(async |kernel, cache, inode| {
         cache.written_by(inode, 8192..8200, 7).await;
-        let _read_ahead = cache.begin_fill(inode, 0..16384, 1);
-        let is_spoilt = || cache.would_be_spoilt(inode, &(0..16384), &[], now());
+        let _read_ahead = cache.begin_fill(inode, 0..16384, 1, 0);
+        let is_spoilt = || cache.would_be_spoilt(inode, &(0..16384), &[]);
         assert!(is_spoilt());
         sleep(4 * WAIT_MAX).await;
-        assert!(!is_spoilt(), "it may be asleep on one of these pages");
         assert_eq!(cache.measure(inode).await, Some(0));
         kernel.has_let_all_run.set(true);
         if !after.is_zero() {
@@ -177,9 +198,7 @@ fn the_size_is_in_doubt_once_a_writer_has_woken_that_slept_for_seconds() {
 
 #[test]
 fn the_size_is_in_doubt_at_the_very_moment_when_such_a_writer_wakes() {
-    allmend_env::known_bug("a-writer-woke-and-raised-the-size-unseen", "it passes for exact", || {
-        expect_doubt(Duration::ZERO);
-    });
+    expect_doubt(Duration::ZERO);
 }
 
 /// A thread that faults on a page which another has locked sends no request, and looks as if it were still in its write.
@@ -190,8 +209,9 @@ fn the_size_is_in_doubt_once_a_writer_has_raised_it_and_gone_to_sleep_on_a_page(
             cache.written_by(inode, 8192..8200, 7).await;
             assert_eq!(cache.measure(inode).await, Some(0));
             kernel.size.set(8200);
-            let (_fill, arrived) = (cache.begin_fill(inode, page.clone(), 1), now());
-            while cache.would_be_spoilt(inode, &page, &[], arrived) {
+            let _fill = cache.begin_fill(inode, page.clone(), 1, 0);
+            let (give_up, is_spoilt) = (now() + 5 * WAIT_MAX, || cache.would_be_spoilt(inode, &page, &[]));
+            while is_spoilt() && now() < give_up {
                 sleep(RETRY / 2).await;
             }
             assert!(!inode.size.is_up_to(0, true), "it passes for exact at {page:?}");
@@ -214,20 +234,26 @@ fn no_news_overtakes_a_reply_whose_thread_waits_for_a_processor() {
     });
 }
 
-/// The node that follows one which has answered an extending write of thread 7, and its inode of that file.
-async fn successor_of(cache: &Cache, has_writer_left: bool) -> (Rc<Cache>, Rc<Inode>) {
+/// Each call starts a node that has the tables of the last.
+pub fn nodes_of_one_mount(cache: &Cache) -> impl AsyncFn() -> Rc<Cache> {
     let memory = &*Vec::from_iter((0..Tables::words(12)).map(|_| 0.into())).leak();
-    let start = async || {
-        let node = Cache::new(cache.kernel.clone(), cache.features, FileId::offline(BlockAddr(1)), None);
+    async move || {
+        let node = Cache::new(cache.kernel.clone(), cache.features, FileId::offline(BlockAddr(1)), handles());
         node.restore(&Rc::new(Tables::open(memory).unwrap())).await;
         node
-    };
+    }
+}
+
+/// The node that follows one which has answered an extending write of thread 7, and its inode of that file.
+async fn successor_of(cache: &Cache, has_writer_left: bool) -> (Rc<Cache>, Rc<Inode>) {
+    let start = nodes_of_one_mount(cache);
     let (first, file) = (start().await, FileId::offline(BlockAddr(2)));
     let inode =
         first.inodes.borrow_mut().add(file, Attributes::new(Attr { mode: libc::S_IFREG, ..Attr::default() }));
-    first.extended_by(&inode, 8192, 7);
+    first.note_written(&inode, 4096..8192, 7);
     if has_writer_left {
         first.receipts.heard_from(7);
+        inode.locked_anew();
     }
     let second = start().await;
     let inode = second.file(file).unwrap().inodes()[0].clone();
@@ -245,6 +271,17 @@ fn a_successor_believes_no_size_until_the_thread_has_run_that_was_last_sent_one(
         kernel.is_starved.set(false);
         assert_eq!(measured.await, Some(8192));
     });
+}
+
+#[test]
+fn a_successor_fills_no_page_past_the_end_while_the_last_writer_may_raise_the_size() {
+    for has_left in [false, true] {
+        play(async |_, cache, _| {
+            let (cache, inode) = successor_of(cache, has_left).await;
+            cache.inherit_truncator(&inode);
+            assert_eq!(cache.would_be_spoilt(&inode, &(4096..8192), &[]), !has_left);
+        });
+    }
 }
 
 #[test]
@@ -301,7 +338,7 @@ fn no_page_is_filled_past_the_end_while_a_writer_waits_for_a_processor() {
         kernel.is_starved.set(true);
         cache.written_by(inode, 8192..8200, 7).await;
         for _ in 0..5 {
-            assert!(cache.would_be_spoilt(inode, &(0..4096), &[], now()));
+            assert!(cache.would_be_spoilt(inode, &(0..4096), &[]));
             sleep(WAIT_MAX).await;
         }
     });
@@ -316,7 +353,7 @@ fn a_truncator_may_be_asleep_on_a_page_whose_read_has_yet_to_be_sent() {
             let is_overtaken = timeout(5 * WAIT_MAX, cache.outlast_truncators(&inode.file)).await.is_ok();
             assert_eq!(is_overtaken, thread != OWN);
             sleep(5 * WAIT_MAX).await;
-            assert!(cache.would_be_spoilt(inode, &(0..4096), &[0; 4096], now()), "a store would be erased");
+            assert!(cache.would_be_spoilt(inode, &(0..4096), &[0; 4096]), "a store would be erased");
         });
     }
 }
@@ -344,7 +381,7 @@ fn a_truncate_does_not_wait_for_a_thread_that_sleeps_on_a_page_which_waits_for_t
         cache.extended_by(inode, 5632, 7);
         cache.receipts.heard_from(7);
         kernel.size.set(5632);
-        let (_fill, _truncating) = (cache.begin_fill(inode, 0..4096, 1), inode.size.truncating());
+        let (_fill, _truncating) = (cache.begin_fill(inode, 0..4096, 1, 0), inode.size.truncating());
         let fill = async {
             loop {
                 cache.approach(inode, 0, true).await;
@@ -354,7 +391,7 @@ fn a_truncate_does_not_wait_for_a_thread_that_sleeps_on_a_page_which_waits_for_t
             _ = fill => {}
             turn = timeout(WAIT_MAX, cache.resizing(inode, true)) => assert!(turn.is_ok()),
         }
-        assert!(!cache.would_be_spoilt(inode, &(0..4096), &[0; 4096], now()), "it may extend the file");
+        assert!(!cache.would_be_spoilt(inode, &(0..4096), &[0; 4096]), "it may extend the file");
     });
 }
 
@@ -368,7 +405,7 @@ fn a_mapped_page_is_filled_though_an_allocation_has_overtaken_the_thread_that_sl
             cache.extended_by(inode, 8704, 7);
             cache.receipts.heard_from(7);
             kernel.size.set(8704);
-            let (_fill, _allocating) = (cache.begin_fill(inode, 0..4096, 1), inode.size.allocating());
+            let (_fill, _allocating) = (cache.begin_fill(inode, 0..4096, 1, 0), inode.size.allocating());
             let fill = async {
                 loop {
                     cache.approach(inode, 0, true).await;
@@ -380,7 +417,7 @@ fn a_mapped_page_is_filled_though_an_allocation_has_overtaken_the_thread_that_sl
             }
             // The allocation has now extended the file over the page.
             sleep(EFFORT_MAX).await;
-            assert!(!cache.would_be_spoilt(inode, &(0..4096), &[0; 4096], now()), "each waits for the other");
+            assert!(!cache.would_be_spoilt(inode, &(0..4096), &[0; 4096]), "each waits for the other");
         });
     });
 }
@@ -398,7 +435,7 @@ fn a_look_at_the_size_is_waited_for_though_the_thread_that_raises_it_is_asleep()
     play(async |kernel, cache, inode| {
         kernel.is_starved.set(true);
         kernel.is_raiser_asleep.set(true);
-        assert!(timeout(5 * WAIT_MAX, cache.raise_size(inode, 8192, true)).await.is_err());
+        assert!(timeout(60 * WAIT_MAX, cache.raise_size(inode, 8192, true)).await.is_err());
     });
 }
 
@@ -406,12 +443,12 @@ fn a_look_at_the_size_is_waited_for_though_the_thread_that_raises_it_is_asleep()
 fn an_old_kernels_write_backs_are_neither_confirmed_nor_taken_late_if_the_mount_is_out_of_reach() {
     play_on_kernel(false, async |_, cache, inode| {
         let (_mapper, pages) = (cache.add_mapper(&inode.file).await, inode.file.pages());
-        cache.begin_fill(inode, 0..8192, 1).finish();
+        cache.begin_fill(inode, 0..8192, 1, 0).finish();
         assert_eq!(cache.finish_write_backs(std::slice::from_ref(inode), &(0..8192)).await, Err(Errno::IO));
         cache.drop_pages_in_turn(&inode.file).await;
         assert!(!pages.is_overdue(&(0..4096)), "the lock is still here");
         pages.give_up_unproven_write_backs();
-        cache.begin_fill(inode, 4096..8192, 2).finish();
+        cache.begin_fill(inode, 4096..8192, 2, 0).finish();
         assert_eq!([0..4096, 4096..8192].map(|page| pages.is_overdue(&page)), [true, false]);
     });
 }
@@ -445,7 +482,7 @@ fn a_sleeping_truncator_spoils_fills_until_the_inodes_lock_is_free_but_is_overta
                 2 * PATIENCE
             };
             assert!(timeout(patience, cache.outlast_truncators(&inode.file)).await.is_ok());
-            assert_eq!(cache.would_be_spoilt(inode, &(0..4096), &[1; 4096], now()), !has_left);
+            assert_eq!(cache.would_be_spoilt(inode, &(0..4096), &[1; 4096]), !has_left);
         });
     }
 }
@@ -455,7 +492,7 @@ fn attributes_do_not_pass_for_expired_while_the_thread_that_is_to_store_them_wai
     play(async |kernel, cache, inode| {
         kernel.is_starved.set(true);
         kernel.lacks_inode.set(true);
-        cache.grant(inode, now() + WAIT_MAX, 7, true);
+        cache.grant(inode, now() + WAIT_MAX, 7);
         let mut expire = std::pin::pin!(cache.expire_attributes(&inode.file));
         assert!(timeout(60 * WAIT_MAX, &mut expire).await.is_err());
         kernel.lacks_inode.set(false);
@@ -470,8 +507,8 @@ fn a_truncate_overtakes_a_thread_that_sleeps_on_a_fill_only_if_that_fill_is_held
     for is_held_off in [false, true] {
         play(async |_, cache, inode| {
             let _mapper = cache.add_mapper(&inode.file).await;
-            cache.begin_fill(inode, 0..4096, 1).finish();
-            let (_fill, _truncating) = (cache.begin_fill(inode, 8192..12288, 2), inode.size.truncating());
+            cache.begin_fill(inode, 0..4096, 1, 0).finish();
+            let (_fill, _truncating) = (cache.begin_fill(inode, 8192..12288, 2, 0), inode.size.truncating());
             let _turn = if is_held_off { Some(cache.hold_off_fills(&inode.file).await) } else { None };
             cache.lowered_by(inode, 512, OWN);
             assert_eq!(
@@ -488,7 +525,7 @@ fn no_read_ahead_passes_a_sleeping_writer_that_still_has_the_inodes_lock() {
         kernel.is_unlocked.set(Some(false));
         cache.written_by(inode, 8192..8200, 7).await;
         for _ in 0..5 {
-            assert!(cache.would_be_spoilt(inode, &(0..16384), &[], now()));
+            assert!(cache.would_be_spoilt(inode, &(0..16384), &[]));
             sleep(WAIT_MAX).await;
         }
     });

@@ -155,7 +155,7 @@ impl Cache {
     /// See [`Callers::copies_under_way`](crate::Callers::copies_under_way).
     pub async fn copies_under_way(&self, which: Copies) -> Option<Vec<FileBytes>> {
         let mut mappers =
-            Vec::from_iter(self.witnessed_files().iter().filter_map(|it| it.pages().readers.last.get()));
+            Vec::from_iter(self.witnessed_files().iter().filter_map(|it| it.pages().last_reader.get()));
         mappers.sort_unstable();
         mappers.dedup();
         self.kernel.copies_under_way(mappers, which).await

@@ -2,4 +2,5 @@
 
 pub mod quotas;
 pub mod scrub;
+pub mod snapshots;
 pub mod trash;

@@ -26,6 +26,7 @@ use crate::cache::count;
 use crate::cache::inodes::{Inode, Name};
 use crate::calls::Adapter;
 use crate::calls::dentries::gaps::{self, Gaps};
+use crate::calls::dentries::repeats::Repeats;
 use crate::kernel::Walk;
 use crate::protocol::abi::NodeId;
 
@@ -49,13 +50,13 @@ pub struct Following {
     /// By the thread that walks.
     offers: RefCell<BTreeMap<u32, Offer>>,
     walks: Semaphore,
-    /// These may sleep for long, and must not use up the turns of the others.
-    walks_to_old_names: Semaphore,
     pub gaps: Gaps,
+    pub repeats: Repeats,
     /// The inodes whose dentries the kernel will move once a rename here is answered.
     pub being_renamed: RefCell<Vec<NodeId>>,
     pub followed: Cell<u64>,
     pub hidden: Cell<u64>,
+    pub repeated: Cell<u64>,
 }
 
 #[derive(Default)]
@@ -97,21 +98,19 @@ struct Offer {
     /// The name under which it was last given.
     made: Option<Name>,
     patience: Duration,
-    /// The walk is only to have the dentry dropped, and is offered nothing.
-    is_to_old_name: bool,
 }
 
 impl Default for Following {
     fn default() -> Self {
-        let (strays, offers, gaps, being_renamed, followed, hidden) = Default::default();
-        let [walks, walks_to_old_names] = [WALKS_MAX; 2].map(Semaphore::new);
-        Self { strays, offers, walks, walks_to_old_names, gaps, being_renamed, followed, hidden }
+        let (strays, offers, gaps, repeats, being_renamed, followed, hidden, repeated) = Default::default();
+        let walks = Semaphore::new(WALKS_MAX);
+        Self { strays, offers, walks, gaps, repeats, being_renamed, followed, hidden, repeated }
     }
 }
 
 impl Following {
     pub fn is_walking(&self, thread: u32) -> bool {
-        self.offers.borrow().contains_key(&thread)
+        self.offers.borrow().contains_key(&thread) || self.repeats.include(thread)
     }
 
     /// How long a lookup of `thread` may wait, if that is one of ours.
@@ -190,7 +189,7 @@ impl Following {
     /// The inode to give `thread`, if it is one of ours and has found what it is after.
     pub fn offer(&self, thread: u32, name: &Name, found: FileId) -> Option<Rc<Inode>> {
         let mut offers = self.offers.borrow_mut();
-        let offer = offers.get_mut(&thread).filter(|offer| !offer.is_to_old_name)?;
+        let offer = offers.get_mut(&thread)?;
         offer.made = (offer.inode.file.id == found && !offer.inode.is_forgotten()).then(|| name.clone());
         offer.made.as_ref()?;
         let mut strays = self.strays.borrow_mut();
@@ -237,6 +236,11 @@ impl Adapter {
         Some(Place { dir: inode.file.id, parent: self.file_of(parent)?, name: name.into() })
     }
 
+    /// Where the kernel has last been given `dir`.
+    pub(in crate::calls) fn known_place(&self, dir: FileId) -> Option<Place> {
+        self.cache.file(dir)?.inodes().iter().rev().find_map(|inode| self.place(inode))
+    }
+
     /// Runs rounds for `inode` until no more are asked for.
     async fn bring_home(self: Rc<Self>, inode: Rc<Inode>) {
         loop {
@@ -256,9 +260,7 @@ impl Adapter {
             };
             self.following.gaps.end(inode.id);
             if end == Walk::Impossible && self.is_misplaced(&inode, round.guess).await {
-                let hidden = self.hide(&inode).await;
-                let below = hidden.iter().map(|(it, _)| it.id.0).filter(|id| *id != inode.id.0);
-                inode.hidden_below.borrow_mut().extend(below);
+                self.hide(&inode).await;
             } else if end == Walk::Arrived {
                 self.uncover_below(&inode);
             }
@@ -314,7 +316,7 @@ impl Adapter {
             return Walk::Thwarted;
         }
         let before = inode.name();
-        let offer = Offer { inode: inode.clone(), made: None, patience, is_to_old_name: false };
+        let offer = Offer { inode: inode.clone(), made: None, patience };
         self.following.offers.borrow_mut().insert(thread, offer);
         let end = walk.await;
         let made = self.following.offers.borrow_mut().remove(&thread).and_then(|offer| offer.made);
@@ -337,20 +339,6 @@ impl Adapter {
         }
     }
 
-    /// Has the kernel ask about the name that `inode` has lost. It drops the dentry on hearing the answer, and takes no
-    /// lock until after that (`lookup_fast`).
-    pub(in crate::calls) async fn walk_to_old_name(&self, inode: &Rc<Inode>) -> Option<()> {
-        let _turn = self.following.walks_to_old_names.acquire().await;
-        let mut path =
-            Vec::from_iter(self.cache.inodes.borrow().way_to(&inode.name()?).map(|(_, name)| name));
-        path.reverse();
-        let (thread, walk) = self.cache.kernel.walker(path).await?;
-        let offer = Offer { inode: inode.clone(), made: None, patience: PATIENCE, is_to_old_name: true };
-        self.following.offers.borrow_mut().insert(thread, offer);
-        walk.await;
-        self.following.offers.borrow_mut().remove(&thread).map(drop)
-    }
-
     fn arrive(&self, inode: &Rc<Inode>, name: Name) {
         if inode.has_name(&name) {
             return;
@@ -367,7 +355,7 @@ impl Adapter {
     }
 
     /// Where `dir` is, and the names that lead there from the mount's root. `None` if it is not below that.
-    async fn path_to(
+    pub(in crate::calls) async fn path_to(
         &self,
         mut dir: FileId,
         mut guess: Option<Place>,
@@ -376,8 +364,7 @@ impl Adapter {
         while Some(dir) != root {
             let place = self.fs.place_of(dir, guess).await?.filter(|_| places.len() < DEPTH_MAX);
             let Some(place) = place else { return Ok(None) };
-            let known = self.cache.file(place.parent).map(|file| file.inodes()).unwrap_or_default();
-            (dir, guess) = (place.parent, known.iter().rev().find_map(|inode| self.place(inode)));
+            (dir, guess) = (place.parent, self.known_place(place.parent));
             places.push(place);
         }
         let path = places.iter().rev().map(|place| Bytes::copy_from_slice(&place.name)).collect();

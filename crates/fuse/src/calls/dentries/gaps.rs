@@ -42,9 +42,6 @@ const TRIES_IN_A_GAP: u32 = 2;
 /// How long a gap waits for those. The walk may need a lock of the very call that is held back.
 const TRIES_WITHIN: Duration = Duration::from_secs(1);
 
-/// After so many tries during which no call has ended, it is one slow call that has the lock.
-const TRIES_IN_VAIN: u32 = 32;
-
 #[derive(Default)]
 pub struct Gaps(RefCell<State>);
 
@@ -62,8 +59,6 @@ struct Thwarted {
     parent: NodeId,
     since: Instant,
     tries: u32,
-    /// Those since a call in its way last ended.
-    tries_in_vain: u32,
 }
 
 impl Thwarted {
@@ -91,16 +86,10 @@ impl Gaps {
     /// Notes a try that has failed, and asks for a gap in which to move `inode` out of `parent`.
     pub fn want(&self, inode: NodeId, parent: NodeId) {
         let mut state = self.0.borrow_mut();
-        let new = Thwarted { parent, since: now(), tries: 0, tries_in_vain: 0 };
+        let new = Thwarted { parent, since: now(), tries: 0 };
         let it = state.thwarted.entry(inode).or_insert(new);
-        (it.parent, it.tries, it.tries_in_vain) =
-            (parent, it.tries.saturating_add(1), it.tries_in_vain.saturating_add(1));
+        (it.parent, it.tries) = (parent, it.tries.saturating_add(1));
         state.queues.values_mut().for_each(|queue| queue.tries_due = queue.tries_due.saturating_sub(1));
-    }
-
-    /// Whether one slow call keeps `inode` from moving.
-    pub fn is_stuck(&self, inode: NodeId) -> bool {
-        self.0.borrow().thwarted.get(&inode).is_some_and(|it| it.tries_in_vain >= TRIES_IN_VAIN)
     }
 
     /// Says that `inode` needs none any more.
@@ -172,12 +161,7 @@ impl Adapter {
             return;
         }
         let mut state = self.following.gaps.0.borrow_mut();
-        let mut is_wanted = false;
-        for thwarted in state.thwarted.values_mut().filter(|it| changes_parent || it.parent == dir) {
-            thwarted.tries_in_vain = 0;
-            is_wanted |= thwarted.deserves_gap();
-        }
-        if !is_wanted {
+        if !state.thwarted.values().any(|it| (changes_parent || it.parent == dir) && it.deserves_gap()) {
             return;
         }
         let queue = state.queues.entry(dir).or_default();

@@ -1,94 +1,109 @@
-//! Taking a moved directory's path away while the kernel cannot be given the new one.
+//! Taking a moved directory's path away if the kernel cannot be given the new one, as when that lies outside the mount.
 //!
 //! The old path may be another job's by now, so `getcwd` had better fail. It does only if the working directory's own
 //! dentry is unhashed (`d_unlinked`). So the dentries of the directories below are dropped too. All are put back once the
 //! kernel has followed.
+//!
+//! Meanwhile each lookup there hashes a dentry again. It is dropped again, before the check that `chdir` sends is answered.
 
-use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Pace, reached, timeout};
-use futures::future::join_all;
+use allmend_env::{Pace, now, pause_for, spawn};
+use allmend_fs::Place;
 
 use crate::cache::count;
-use crate::cache::inodes::{Inode, Name};
+use crate::cache::inodes::Inode;
 use crate::calls::Adapter;
 use crate::calls::dentries::following::Cause;
-use crate::calls::dentries::moves::can_move;
 use crate::protocol::abi::NodeId;
 use crate::protocol::notification::Notification;
 
-/// A notification that takes longer is probably waiting for its directory's lock.
-const LOCKED_AFTER: Duration = Duration::from_millis(3);
+/// How long a check waits for its directory's dentry to be dropped. Its caller may have the lock that this takes.
+const DROP_WITHIN: Duration = Duration::from_secs(1);
 
 impl Adapter {
-    /// Drops the dentry of `inode`, and those of the directories below. Returns the names that it has dropped.
-    pub(in crate::calls) async fn hide(&self, inode: &Rc<Inode>) -> Vec<(Rc<Inode>, Name)> {
+    /// Drops the dentry of `inode`, and those of the directories below.
+    pub(in crate::calls) async fn hide(&self, inode: &Rc<Inode>) {
         count(&self.following.hidden);
-        let before = inode.name();
-        let below = async {
-            let (mut dropped, pace) = (Vec::new(), Pace::default());
-            let mut next = self.cache.inodes.borrow().directories_in(inode.id);
-            while let Some(dir) = next.pop().filter(|_| inode.name() == before || inode.name().is_none()) {
-                pace.step().await;
-                dropped.extend(self.drop_dentry(&dir).await);
-                // Names that the node has learnt at different moments can form a circle.
-                let inside = self.cache.inodes.borrow().directories_in(dir.id);
-                next.extend(inside.into_iter().filter(|it| it.id != inode.id));
-            }
-            dropped
-        };
-        // This notification may wait for the very lock that keeps the kernel from following.
-        let top = async {
-            let mut dropping = pin!(self.drop_dentry(inode));
-            if let Ok(dropped) = timeout(LOCKED_AFTER, &mut dropping).await {
-                return dropped;
-            }
-            futures::join!(dropping, self.walk_to_old_name(inode)).0
-        };
-        let (top, below) = futures::join!(top, below);
-        top.into_iter().chain(below).collect()
+        inode.is_hidden.set(true);
+        self.drop_dentry(inode).await;
+        self.hide_below(inode, &[]).await;
     }
 
-    /// Starts to put back what was hidden below `inode` when that could not be followed.
+    /// For a rename here, which has brought directories to these `places` and keeps its `parents` locked. The kernel will move one
+    /// dentry of each. A second inode has lost its own already, and cannot be followed before the reply.
+    pub(in crate::calls) async fn hide_below_second_inodes(&self, places: &[Place], parents: [NodeId; 2]) {
+        for place in places {
+            for inode in self.strays(place.dir, Some(place)) {
+                let is_moved = self.place(&inode).as_ref() == Some(place);
+                if !is_moved && !self.cache.inodes.borrow().directories_in(inode.id).is_empty() {
+                    count(&self.following.hidden);
+                    inode.is_hidden.set(true);
+                    let locked = parents.into_iter().flat_map(|dir| self.way_up(dir)).map(|dir| dir.id);
+                    self.hide_below(&inode, &Vec::from_iter(locked)).await;
+                }
+            }
+        }
+    }
+
+    /// Drops the dentries of the directories below `inode`, but for those that are in one which may stay `locked`.
+    async fn hide_below(&self, inode: &Inode, locked: &[NodeId]) {
+        let (mut next, pace) = (self.cache.inodes.borrow().directories_in(inode.id), Pace::default());
+        while let Some(dir) = next.pop() {
+            pace.step().await;
+            if !locked.contains(&dir.last_parent()) {
+                self.drop_dentry(&dir).await;
+            }
+            inode.hidden_below.borrow_mut().insert(dir.id.0);
+            // Names that the node has learnt at different moments can form a circle.
+            let inside = self.cache.inodes.borrow().directories_in(dir.id);
+            next.extend(inside.into_iter().filter(|it| it.id != inode.id));
+        }
+    }
+
+    /// The hidden directory at or above `dir`.
+    pub(in crate::calls) fn hidden_from(&self, dir: NodeId) -> Option<Rc<Inode>> {
+        (self.following.hidden.get() > 0).then(|| self.way_up(dir).find(|it| it.is_hidden.get()))?
+    }
+
+    /// Starts to drop the dentry that `thread` has found for `dir`, if that is below a hidden one. The result waits for that.
+    pub(in crate::calls) fn keep_hidden(&self, dir: &Rc<Inode>, thread: u32) -> Option<impl Future + use<>> {
+        let top = self.hidden_from(dir.last_parent()).filter(|_| !self.following.is_walking(thread))?;
+        top.hidden_below.borrow_mut().insert(dir.id.0);
+        dir.attributes.no_timeout_until.set(now() + 2 * DROP_WITHIN);
+        let (this, dir) = (self.this.upgrade().expect("it is in use"), dir.clone());
+        let dropping = spawn(async move {
+            this.drop_dentry(&dir).await;
+            if !top.is_hidden.get() && !dir.is_forgotten() {
+                drop(this.follow(&dir, Cause::Dropped));
+            }
+        });
+        Some(pause_for(DROP_WITHIN, dropping))
+    }
+
+    /// For a rename here that may have brought a directory below a hidden one.
+    pub(in crate::calls) fn hide_if_moved_out(&self, id: NodeId) {
+        let is_out =
+            |dir: &Rc<Inode>| dir.file.id.is_directory() && self.hidden_from(dir.last_parent()).is_some();
+        let Some(dir) = self.cache.inode(id).filter(is_out) else { return };
+        self.hidden_from(dir.last_parent()).inspect(|top| _ = top.hidden_below.borrow_mut().insert(id.0));
+        let this = self.this.upgrade().expect("it is in use");
+        spawn(async move { this.hide(&dir).await });
+    }
+
+    /// Starts to put back what was hidden below `inode`.
     pub(in crate::calls) fn uncover_below(&self, inode: &Inode) {
+        inode.is_hidden.set(false);
         for below in inode.hidden_below.take().into_iter().filter_map(|id| self.inode(NodeId(id)).ok()) {
             drop(self.follow(&below, Cause::Dropped));
             self.following.note_drop(&below, inode.file.id);
         }
     }
 
-    async fn drop_dentry(&self, inode: &Rc<Inode>) -> Option<(Rc<Inode>, Name)> {
-        let name = inode.name().filter(|_| !inode.is_forgotten())?;
-        self.cache.kernel.notify(Notification::DropDentry(name.0, name.1.clone())).await;
-        Some((inode.clone(), name))
-    }
-
-    pub(in crate::calls) async fn hide_until_followed(self: Rc<Self>, inode: Rc<Inode>) {
-        let (dir, hiding) = (inode.file.id, &self.moves.hiding);
-        if hiding.borrow_mut().insert(inode.id, dir).is_some() {
-            return;
+    async fn drop_dentry(&self, inode: &Inode) {
+        if let Some((parent, name)) = inode.name().filter(|_| !inode.is_forgotten()) {
+            self.cache.kernel.notify(Notification::DropDentry(parent, name)).await;
         }
-        let dropped = self.hide(&inode).await;
-        reached("a directory was hidden until it was followed");
-        let put_back = |(inode, name): &(Rc<Inode>, Name)| {
-            // The drop has waited for a lock, so the name may have been another's by then.
-            let successor = self.cache.inodes.borrow().called(name).cloned();
-            let both = successor.into_iter().chain([inode.clone()]).filter(|inode| can_move(inode));
-            join_all(both.map(|inode| {
-                let following = self.follow(&inode, Cause::Dropped);
-                self.following.note_drop(&inode, dir);
-                following
-            }))
-        };
-        let (top, below): (Vec<_>, Vec<_>) = dropped.iter().partition(|(it, _)| it.id == inode.id);
-        // Until the top is back, a walk to those below would find them by way of a second inode, and move them there.
-        join_all(top.into_iter().map(put_back)).await;
-        self.follow(&inode, Cause::Moved(None)).await;
-        // The kernel forgets those that nobody uses.
-        self.cache.hear_backlog().await;
-        below.into_iter().for_each(|it| drop(put_back(it)));
-        hiding.borrow_mut().remove(&inode.id);
     }
 }

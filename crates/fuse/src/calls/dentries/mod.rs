@@ -9,6 +9,8 @@ pub mod moves;
 pub mod recounts;
 pub mod refusals;
 pub mod removed;
+pub mod repeats;
 pub mod sightings;
 pub mod trusted;
+pub mod turns;
 pub mod vacancies;

@@ -5,7 +5,7 @@
 //!
 //! 1. **A call that may walk `..` gets no attributes of a directory that the kernel has in the wrong parent.** It needs
 //!    them for that, and they name the parent, and rest on a lock that a move takes. So `..` depends on no message.
-//! 2. A rename waits until the other nodes have followed. One that is slow has `getcwd` fail meanwhile (`hiding`).
+//! 2. **A rename waits until the other nodes have followed,** however long that takes, unless they are silent. So it takes `turns`.
 //! 3. A lookup that contradicts a dentry makes the kernel drop it (`d_invalidate`), even if that has been moved since
 //!    the lookup began. The same thread then asks for that name again, and waits until the dentry is back.
 //! 4. A directory has one dentry. So a lookup of its new name *fetches* the inode that it has, and gets no alias.
@@ -19,7 +19,8 @@ use std::time::Duration;
 use allmend_env::{Instant, now, pause_for, reached, spawn, timeout};
 use allmend_format::FileId;
 use allmend_format::inode::FileKind;
-use allmend_fs::{Attr, Place};
+use allmend_fs::{Attr, FileRename, Place, Turn};
+use futures::FutureExt;
 use futures::future::{LocalBoxFuture, join_all};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
@@ -33,13 +34,6 @@ use crate::kernel::Purpose;
 use crate::kernel::climbs;
 use crate::protocol::abi::NodeId;
 use crate::protocol::request::Request;
-
-/// How long a node that has announced a move is kept waiting for one answer.
-const ANSWER_WITHIN: Duration = Duration::from_millis(200);
-
-/// A rename keeps the kernel's locks while it waits for other nodes to follow, and theirs may do the same. So a node
-/// with such a rename lets others wait only for this long.
-const CROSSED: Duration = Duration::from_millis(20);
 
 /// How long a caller waits for a dentry to move if it may itself hold a lock that this needs.
 const BRIEFLY: Duration = Duration::from_millis(100);
@@ -66,10 +60,6 @@ pub struct Moves {
     former_names: RefCell<HashMap<Name, (Weak<Inode>, Instant)>>,
     /// By thread, the dentry that its last lookup may have contradicted.
     contradicted: RefCell<FxHashMap<u32, Contradiction>>,
-    /// The inodes that are hidden, or being hidden, until they have been followed, and their directories.
-    pub hiding: RefCell<FxHashMap<NodeId, FileId>>,
-    /// The renames here that wait for other nodes.
-    announcing: Cell<usize>,
     /// The renames here that have returned without the word of some node.
     pub unconfirmed: Cell<u64>,
 }
@@ -79,11 +69,11 @@ impl Moves {
         self.heard.get()
     }
 
-    /// The moves of `dir` since [`Moves::heard`] gave `heard`. `None` if that is too long ago.
-    pub fn since(&self, heard: usize, dir: FileId) -> Option<Vec<Place>> {
+    /// False if no move of `dir` has been heard of since the count was `heard`.
+    pub fn may_have_moved(&self, heard: usize, dir: FileId) -> bool {
         let recent = self.recent.borrow();
-        let first = recent.len().checked_sub(self.heard() - heard)?;
-        Some(recent.range(first..).filter(|place| place.dir == dir).cloned().collect())
+        let first = recent.len().checked_sub(self.heard() - heard);
+        first.is_none_or(|first| recent.range(first..).any(|place| place.dir == dir))
     }
 
     fn note(&self, place: &Place) {
@@ -126,6 +116,10 @@ pub(in crate::calls) fn can_move(inode: &Inode) -> bool {
 impl Follower for Adapter {
     fn moved(self: Rc<Self>, place: Place) -> LocalBoxFuture<'static, bool> {
         Box::pin(self.hear_of_move(place))
+    }
+
+    fn renamed(self: Rc<Self>, rename: FileRename) -> LocalBoxFuture<'static, ()> {
+        Box::pin(self.hear_of_rename(rename))
     }
 
     fn may_have_moved(&self, dir: FileId) {
@@ -179,6 +173,9 @@ impl Adapter {
             if is_home.is_err() {
                 is_home = timeout(patience, following).await;
             }
+            if matches!(purpose, Purpose::Rename { .. }) && !matches!(is_home, Ok(true)) {
+                self.expect_second_try(request, inode.id, None, true);
+            }
         }
         if is_home.unwrap_or(false) { Ok(attr) } else { Err(Errno::STALE) }
     }
@@ -213,27 +210,37 @@ impl Adapter {
         }
     }
 
-    /// Tells the other nodes of the directories that a rename here has seen under the names that it is about to move.
-    pub(in crate::calls) async fn intend_moves(&self, moving: &[(&Name, Option<Sighting>)]) {
-        for (name, seen) in moving {
-            let file = match seen {
-                Some(Sighting::Shared(inode)) => self.file_of(*inode),
-                _ => self.cache.inodes.borrow().called(name).map(|inode| inode.file.id),
-            };
-            if let Some(dir) = file.filter(|file| file.is_directory()) {
-                self.fs.intend_move(dir).await;
-            }
-        }
+    /// The directories that a rename here has seen under the names that it is about to move.
+    pub(in crate::calls) fn directories_moving(&self, moving: &[(&Name, Option<Sighting>)]) -> Vec<FileId> {
+        let inodes = moving.iter().filter_map(|(name, seen)| match seen {
+            Some(Sighting::Shared(inode) | Sighting::Private(inode)) => self.cache.inode(*inode),
+            _ => self.cache.inodes.borrow().called(name).cloned(),
+        });
+        inodes.map(|it| it.file.id).filter(|file| file.is_directory()).collect()
     }
 
-    /// Has every other kernel follow the directories that a rename here has brought to these `places`.
-    pub(in crate::calls) async fn announce_moves(&self, places: &[Place]) {
+    /// Has every other kernel follow a rename here, which has brought directories to these `places`, or has moved open `files`.
+    /// False if it cannot wait for that.
+    pub(in crate::calls) async fn announce_moves(
+        &self,
+        places: &[Place],
+        files: Option<FileRename>,
+        turn: Option<Turn>,
+    ) -> bool {
         places.iter().for_each(|place| self.moves.note(place));
-        self.moves.announcing.update(|count| count + 1);
-        if join_all(places.iter().map(|place| self.fs.announce_move(place))).await.contains(&false) {
-            count(&self.moves.unconfirmed);
+        let announcement = async {
+            let mut heard = join_all(places.iter().map(|place| self.fs.announce_move(place))).await;
+            if let Some(files) = &files {
+                heard.push(self.fs.announce_rename(files).await);
+            }
+            if heard.contains(&false) {
+                count(&self.moves.unconfirmed);
+            }
+        };
+        match turn {
+            Some(_turn) => announcement.map(|()| true).await,
+            None => self.announce_out_of_turn(announcement).await,
         }
-        self.moves.announcing.update(|count| count - 1);
     }
 
     /// Starts to follow `dir`, unless the kernel has it only at `place`.
@@ -243,37 +250,21 @@ impl Adapter {
         }
     }
 
-    /// Starts to follow another node's move, and soon says whether that node has waited enough.
+    /// Follows another node's move. False if that node should ask again.
     pub(crate) async fn hear_of_move(self: Rc<Self>, place: Place) -> bool {
         self.moves.note(&place);
-        let strays = self.strays(place.dir, Some(&place));
-        let is_crossed = || self.moves.announcing.get() > 0;
+        self.turns.awaited.update(|count| count + 1);
         let follow = |inode| self.follow(inode, Cause::Moved(Some(place.clone())));
-        let arrivals = join_all(strays.iter().map(follow));
-        let mut following = pin!(async {
-            arrivals.await;
-            // In an exchange, the walk to one directory can drop the dentry of the other after that has arrived.
-            let dropped =
-                self.following.dropped_for(place.dir).into_iter().filter_map(|id| self.inode(id).ok());
-            join_all(dropped.map(|inode| self.follow(&inode, Cause::Moved(None)))).await;
-        });
-        if timeout(CROSSED, &mut following).await.is_ok()
-            || !is_crossed() && timeout(ANSWER_WITHIN - 2 * CROSSED, following).await.is_ok()
-        {
-            let is_hiding = self.moves.hiding.borrow().values().any(|dir| *dir == place.dir);
-            return !is_hiding && self.following.dropped_for(place.dir).is_empty() || is_crossed();
-        }
-        let mut strays = self.strays(place.dir, Some(&place));
-        strays.retain(|inode| self.place(inode).as_ref() != Some(&place));
-        // They were hidden at an earlier question, and no wait will bring them further.
-        let are_stuck = !strays.is_empty() && strays.iter().all(|it| self.following.gaps.is_stuck(it.id));
-        let hide = |inode| spawn(self.clone().hide_until_followed(inode));
-        pause_for(CROSSED, join_all(strays.into_iter().map(hide))).await;
-        is_crossed() || are_stuck
+        join_all(self.strays(place.dir, Some(&place)).iter().map(follow)).await;
+        // In an exchange, the walk to one directory can drop the dentry of the other after that has arrived.
+        let dropped = self.following.dropped_for(place.dir).into_iter().filter_map(|id| self.inode(id).ok());
+        join_all(dropped.map(|inode| self.follow(&inode, Cause::Moved(None)))).await;
+        self.turns.awaited.update(|count| count - 1);
+        self.following.dropped_for(place.dir).is_empty()
     }
 
     /// The inodes of `dir` that may not be at `place`.
-    fn strays(&self, dir: FileId, place: Option<&Place>) -> Vec<Rc<Inode>> {
+    pub(super) fn strays(&self, dir: FileId, place: Option<&Place>) -> Vec<Rc<Inode>> {
         let mut inodes = self.cache.file(dir).map(|file| file.inodes()).unwrap_or_default();
         let is_there = |inode: &Inode| {
             place.is_some() && self.place(inode).as_ref() == place && !self.following.is_followed(inode)
@@ -380,8 +371,12 @@ impl Adapter {
 
     /// Whether the kernel may have `inode` on its way to `below`. It would then refuse the move with `ELOOP`.
     fn lies_above(&self, inode: &Inode, below: NodeId) -> bool {
+        self.way_up(below).any(|it| it.id == inode.id)
+    }
+
+    /// The inode of `dir`, and those that the kernel last had above it.
+    pub(in crate::calls) fn way_up(&self, dir: NodeId) -> impl Iterator<Item = Rc<Inode>> {
         let above = |it: &Rc<Inode>| self.inode(it.last_parent()).ok().filter(|_| it.id != NodeId::ROOT);
-        let way = std::iter::successors(self.inode(below).ok(), above);
-        way.take(libc::PATH_MAX as usize).any(|it| it.id == inode.id)
+        std::iter::successors(self.inode(dir).ok(), above).take(libc::PATH_MAX as usize)
     }
 }

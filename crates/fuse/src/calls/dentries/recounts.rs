@@ -47,8 +47,8 @@ impl Adapter {
             let adapter: Rc<Self> = adapter.upgrade()?;
             adapter.inode(id).ok()?;
             adapter.cache.hear_backlog().await;
-            // Whoever waits for this may have the root locked, and is not the thread that has removed the name.
-            adapter.keep_linkable(id, true, 0).await
+            // Whoever waits for this is not the thread that has removed the name.
+            adapter.keep_linkable(id, 0).await
         };
         let recount = recount.boxed_local().shared();
         self.recounts.0.borrow_mut().insert(id.0, recount.clone());

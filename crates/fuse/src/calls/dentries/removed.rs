@@ -91,7 +91,20 @@ impl Adapter {
             _ => return Ok(found),
         };
         if inode.file.id.is_directory() {
-            Box::pin(self.pass_through_removed(inode, attr.map(|attr| attr.parent), request)).await?;
+            let (purpose, parent) =
+                (self.cache.kernel.purpose(request.header.thread).await, attr.map(|it| it.parent));
+            let passed = Box::pin(self.pass_through_removed(inode, parent, purpose, request)).await;
+            let is_stale = passed == Err(Errno::STALE) || passed.is_ok() && attr.is_none();
+            if is_stale && matches!(purpose, Purpose::Rename { .. }) {
+                self.expect_second_try(request, inode.id, None, true);
+            }
+            if let Purpose::Rename { may_replace: true, endings: Some([_, target]), .. } = purpose
+                && is_stale
+                && !self.retries.is_retrying(request)
+            {
+                return Err(self.retries.send_back_early(request, target));
+            }
+            passed?;
         }
         Ok(attr.map(|attr| Attr { valid_until: Instant::ZERO, ..attr }).ok_or(Error::Stale))
     }
@@ -101,10 +114,10 @@ impl Adapter {
         &self,
         dir: &Inode,
         parent: Option<FileId>,
+        purpose: Purpose,
         request: &Request,
     ) -> Result<(), Errno> {
         let thread = request.header.thread;
-        let purpose = self.cache.kernel.purpose(thread).await;
         if self.may_climb(thread, purpose).await {
             // It has no name left to which the kernel could follow it.
             return if parent.is_some_and(|parent| self.is_in_another(dir, parent)) {

@@ -13,6 +13,7 @@ use rustix::io::Errno;
 use crate::cache::inodes::{Inode, Name};
 use crate::calls::dentries::sightings::Sighting;
 use crate::calls::{Adapter, Answer};
+use crate::protocol::abi::Opcode;
 use crate::protocol::reply::Timeout;
 use crate::protocol::request::Request;
 
@@ -32,6 +33,9 @@ pub(in crate::calls) fn is_fresh(attr: &Attr) -> bool {
 impl Adapter {
     /// Answers a `GETATTR` of a directory, after which its caller may use the names there.
     pub(in crate::calls) async fn pass_gate(&self, dir: &Rc<Inode>, request: &Request) -> Answer {
+        if let Some(dropping) = self.keep_hidden(dir, request.header.thread) {
+            Box::pin(dropping).await;
+        }
         loop {
             let voids = self.cache.doubts.voids.get();
             if dir.gate().is_ending() {
@@ -147,15 +151,21 @@ impl Adapter {
         meant[0].take_if(|sighting| *sighting == Sighting::Nothing);
         for (index, name) in names.into_iter().enumerate().filter(|_| thread != 0) {
             let Some(trusted) = self.trusted_under(name) else { continue };
-            let is_earlier_calls = match seen[index] {
+            let goes_by_trusted = match seen[index] {
                 Some((_, turn)) if turn > trusted.trust.granted_in_turn.get() => continue,
                 // The kernel holds what it has found, and has found a source.
                 Some((Sighting::Shared(inode), _)) => inode == trusted.id || self.inode(inode).is_err(),
                 Some((Sighting::Nothing, _)) => index == 0,
-                Some((Sighting::Private(_), _)) => false,
+                // This may be a second try, which cannot be sent back. If it is to remove the very directory that is
+                // trusted, it does not matter which inode of that the kernel means.
+                Some((Sighting::Private(inode), _)) => {
+                    index == N - 1
+                        && request.header.opcode != Opcode::Rename2 as u32
+                        && self.file_of(inode) == Some(trusted.file.id)
+                }
                 None => true,
             };
-            if !is_earlier_calls {
+            if !goes_by_trusted {
                 reached("a call may or may not have gone by a trusted name");
                 // A second try looks every name up (`LOOKUP_REVAL`), and cannot be sent back again.
                 return Err(self.second_try([names[0], names[N - 1]], request));

@@ -3,17 +3,25 @@
 //! A request names only a user and one group. Further groups and capabilities are looked up when they decide
 //! something, once for each request. They are never remembered, since a thread may change them at any time.
 //!
-//! A thread outside our PID namespace cannot be looked up, so it is served only if it is of the node's own user.
+//! A thread outside our PID namespace cannot be looked up, so it is refused. Its requests name the thread 0, as do those that
+//! the kernel makes for itself, such as write-backs and the transfers of a loop device. Those must pass.
+//!
+//! Some requests stand for either of two calls, and only a look at the sender tells which. A security module can forbid that
+//! look. Such a request then fails.
 
 use std::cell::OnceCell;
+use std::sync::Once;
 
 use allmend_fs::{ANY_GROUP, Caller, Capability, FileId};
 use rustix::io::Errno;
 
 use crate::calls::Adapter;
 use crate::kernel::{Credentials, Kernel};
-use crate::protocol::abi::{InHeader, Opcode};
+use crate::protocol::abi::{InHeader, LockIn, Opcode, TransferIn, WRITE_CACHE};
 use crate::protocol::request::Request;
+
+const OUTSIDER: &str = "a program or a loop device calls from outside the node's PID namespace; run the program in the \
+                        node's container, or give that container the host's PIDs (--pid host)";
 
 pub struct Sender<'a> {
     kernel: &'a dyn Kernel,
@@ -23,6 +31,10 @@ pub struct Sender<'a> {
     pub keeps_set_id: Option<bool>,
     /// The directories of which the kernel may mark one dead if the call succeeds.
     pub doomed: Vec<FileId>,
+    /// Whether it has the turn to move a directory (`turns`).
+    pub has_turn: bool,
+    /// See [`Adapter::should_withhold`].
+    pub withholds_write: bool,
     /// Whether an overlay has lent it its mounter's capabilities, which `/proc` does not show.
     has_loan: bool,
 }
@@ -79,6 +91,18 @@ impl Caller for Sender<'_> {
         self.doomed.iter().all(|doomed| Some(*doomed) == victim)
     }
 
+    fn has_turn(&self) -> bool {
+        self.has_turn
+    }
+
+    fn holds_up_reads(&self) -> bool {
+        true
+    }
+
+    fn withholds_write(&self) -> bool {
+        self.withholds_write
+    }
+
     fn is_capable(&self, capability: Capability, uid: u32, gid: u32) -> bool {
         // The request speaks only of the first user namespace (`capable` in `fuse_direct_io`). Root of another may still
         // have the capability over this file (`in_group_or_capable`).
@@ -112,32 +136,47 @@ impl Adapter {
             has_loan: self.overlays.has_lent_to(request.header.thread),
             keeps_set_id: None,
             doomed: Vec::new(),
+            has_turn: false,
+            withholds_write: false,
         }
     }
 
-    /// The thread that has sent `request`, with nothing of what an overlay has lent it.
-    pub(in crate::calls) fn sender_itself(&self, request: &Request) -> Option<Sender<'_>> {
-        let (uid, gid) = self.cache.kernel.own_ids(request.header.thread)?;
-        Some(Sender {
-            header: InHeader { uid, gid, ..request.header },
-            has_loan: false,
-            ..self.sender(request)
-        })
+    /// Fails unless the sender could read the disk itself.
+    pub fn expect_administrator(&self, request: &Request) -> Result<(), Errno> {
+        if self.sender(request).is_capable(Capability::SysAdmin, 0, 0) { Ok(()) } else { Err(Errno::PERM) }
     }
 
-    /// Fails unless the sender could read the disk itself: the administrator, or an ordinary user whose node this is.
-    pub(in crate::calls) fn expect_administrator(&self, request: &Request) -> Result<(), Errno> {
-        let (sender, own) = (self.sender(request), rustix::process::geteuid());
-        let runs_the_node = !own.is_root() && sender.uid() == own.as_raw();
-        if runs_the_node || sender.is_capable(Capability::SysAdmin, 0, 0) { Ok(()) } else { Err(Errno::PERM) }
+    /// Fails if the system call of `thread` is hidden from the node, which needs it to understand the request for `what`.
+    pub(in crate::calls) async fn expect_visible(&self, thread: u32, what: &str) -> Result<(), Errno> {
+        if !self.cache.kernel.hides_call(thread).await {
+            return Ok(());
+        }
+        tracing::warn!("{what} fails, since the node may not trace thread {thread}; let it trace every job");
+        Err(Errno::IO)
     }
 
-    /// Whether `request` is refused because the node does not serve its sender. As on a mount without `allow_other`, such
-    /// a caller may still use a descriptor that it was handed. Those requests are also the ones that may name no sender.
-    pub(in crate::calls) fn shuts_out(&self, opcode: Opcode, request: &Request) -> bool {
+    /// Fails if `request` is that of a program outside our PID namespace, unless it only gives something up.
+    pub fn expect_insider(&self, opcode: Opcode, request: &mut Request) -> Result<(), Errno> {
         use Opcode::*;
-        !self.cache.kernel.serves(request.header.thread, request.header.uid)
-            && !matches!(opcode, Read | Write | Copy | Readdir | Lseek | Fallocate | Getlk | Setlk | Setlkw)
-            && !matches!(opcode, Flush | Fsync | Fsyncdir | Syncfs | Release | Releasedir | Statfs)
+        let InHeader { thread, uid, .. } = request.header;
+        let passes = match opcode {
+            _ if thread != 0 => true,
+            Flush | Fsync | Fsyncdir | Syncfs | Release | Releasedir | Statfs => true,
+            Setlk | Setlkw => request.peek::<LockIn>()?.lock.kind == libc::F_UNLCK,
+            // Not what stores a size or attributes, since the node could not tell when the thread 0 has done so.
+            Read | Getxattr => uid == 0,
+            Write => request.peek::<TransferIn>()?.flags & WRITE_CACHE != 0,
+            _ => false,
+        };
+        if passes {
+            return Ok(());
+        }
+        if uid == 0 && self.cache.predates_refusals.get() {
+            allmend_env::raise_alert(OUTSIDER.into());
+            return Ok(());
+        }
+        static SAID: Once = Once::new();
+        SAID.call_once(|| tracing::warn!("refused: {OUTSIDER}"));
+        Err(if opcode == Lookup { self.keeping_dentry(request, Errno::ACCESS) } else { Errno::ACCESS })
     }
 }

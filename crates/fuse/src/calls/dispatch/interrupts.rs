@@ -141,6 +141,21 @@ impl Interrupts {
         self.waiting.borrow().get(&request.header.unique).is_some_and(|waiting| waiting.was_signalled.get())
     }
 
+    /// Waits for the calls that are under way now, and that may keep an inode locked in the kernel. False if there is none.
+    pub async fn outlast_lock_holders(&self) -> bool {
+        use Opcode::{Flush, Getattr, Getxattr, Read, Setlkw};
+        let may_hold = |call: &Waiting| {
+            !call.is_abandoned.get() && !matches!(call.opcode, Flush | Getattr | Getxattr | Read | Setlkw)
+        };
+        let calls = Vec::from_iter(
+            self.waiting.borrow().iter().filter(|(_, it)| may_hold(it)).map(|(unique, _)| *unique),
+        );
+        while calls.iter().any(|unique| self.waiting.borrow().get(unique).is_some_and(|it| may_hold(it))) {
+            sleep(Duration::from_millis(10)).await;
+        }
+        !calls.is_empty()
+    }
+
     /// Whether the call of `request` has been told to end.
     pub fn is_unwanted(&self, request: &Request) -> bool {
         self.waiting.borrow().get(&request.header.unique).is_some_and(|waiting| waiting.interrupt.is_raised())
@@ -198,10 +213,6 @@ impl Adapter {
             // Any signal ends a wait for a lock, and a release has no sender.
             Opcode::Setlkw | Opcode::Release | Opcode::Releasedir => pending().await,
             _ => waiting.signalled.notified().await,
-        }
-        // Of a sender in another PID namespace we know only that it has had some signal.
-        if thread == 0 && waiting.opcode == Opcode::Fallocate {
-            waiting.interrupt.raise();
         }
         if now() >= self.interrupts.hurried_until.get() {
             sleep(self.cache.kernel.grace()).await;

@@ -29,18 +29,24 @@ pub enum Stage {
 
 impl Adapter {
     /// Refuses new requests, saves dirty pages, finishes what is under way, and closes every file.
-    /// Returns whether every page was saved.
+    /// Returns whether every page was saved. If the files' ends cannot be hidden, it first has `stop_reads` called.
     #[allmend_env::boxed]
-    pub async fn close(&self) -> bool {
+    pub async fn close(&self, stop_reads: &dyn Fn()) -> bool {
         self.stage.set(Stage::SavingPages);
         self.offers.withdraw_all();
         self.lock_waits.end_all();
+        self.turns.end_reservation();
         self.interrupts.end_long_calls();
         let saved =
             if self.is_unmounted() { Some(true) } else { timeout(SAVING_MAX, self.save_pages()).await.ok() };
         self.stage.set(Stage::Closed);
         self.finish_calls().await;
-        if saved.is_some() && !self.is_unmounted() && timeout(RAISING_MAX, self.hide_ends()).await.is_err() {
+        if !self.can_hide_ends() {
+            stop_reads();
+        } else if saved.is_some()
+            && !self.is_unmounted()
+            && timeout(RAISING_MAX, self.hide_ends()).await.is_err()
+        {
             self.fs
                 .cluster()
                 .stop("the kernel still has the ends of open files, so this node cannot give up their locks");
@@ -100,6 +106,11 @@ impl Adapter {
         join_all(inodes.iter().map(|inode| crowd.run(self.cache.hide_end(inode)))).await;
     }
 
+    /// False on a kernel that cannot be made to wait for the seeks that would find the hiding size.
+    fn can_hide_ends(&self) -> bool {
+        self.cache.features.habits.notifications_await_lock
+    }
+
     async fn finish_calls(&self) {
         while self.unanswered.get() > 0 {
             self.all_answered.notified().await;
@@ -123,7 +134,11 @@ impl Adapter {
             Stage::SavingPages if self.cache.kernel.is_ours(request.header.thread) => false,
             Stage::SavingPages => opcode != Opcode::Write || !request.peek().is_ok_and(is_wanted),
             // The read gate opens the file of each read that it lets through. If it could not, that would get `EPERM`.
-            Stage::Closed => opcode != Opcode::Open || !self.cache.kernel.is_ours(request.header.thread),
+            Stage::Closed => {
+                opcode != Opcode::Open
+                    || !self.cache.kernel.is_ours(request.header.thread)
+                    || !self.can_hide_ends()
+            }
         }
     }
 

@@ -8,4 +8,5 @@ pub mod leaving;
 pub mod meters;
 pub mod offers;
 pub mod own;
+pub mod read_only;
 pub mod retries;

@@ -14,14 +14,14 @@ use std::sync::{Arc, Mutex, RwLock, RwLockWriteGuard};
 use allmend_env::now;
 use allmend_fs::{CachedReader, Fs};
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use zerocopy::FromBytes;
 
 use crate::calls::Adapter;
+use crate::calls::compat::io_uring::Asked;
 use crate::calls::dispatch::busiest::Demand;
 use crate::calls::dispatch::leaving::Stage;
 use crate::calls::dispatch::meters::bytes_in;
-use crate::calls::handles::OpenFile;
 use crate::protocol::abi::{InHeader, NodeId, Opcode, TRANSFER_LOCK_OWNER, TransferIn};
 
 const TALLIED_MAX: usize = 4096;
@@ -33,8 +33,24 @@ pub struct Offers {
     are_watched: AtomicBool,
     lease_end_nanos: AtomicU64,
     /// By the kernel's number for the descriptor.
-    readers: RwLock<FxHashMap<u64, CachedReader>>,
+    readers: RwLock<FxHashMap<u64, Offered>>,
     tallies: [Tally; Self::THREADS_MAX],
+}
+
+/// One descriptor's offer. It holds only for reads like those that have been found to be no ring's (`compat/io_uring`).
+struct Offered {
+    reader: CachedReader,
+    file_flags: u32,
+    /// `None` if any will do.
+    threads: Option<FxHashSet<u32>>,
+}
+
+impl Offered {
+    fn read(&self, thread: u32, read: TransferIn) -> Option<Vec<Bytes>> {
+        let holds =
+            self.file_flags == read.file_flags && self.threads.as_ref().is_none_or(|it| it.contains(&thread));
+        holds.then(|| self.reader.read(read.offset, read.size as usize))?
+    }
 }
 
 /// The reads that one thread has answered, by user, and by caller and inode too while jobs are watched.
@@ -76,15 +92,13 @@ impl Offers {
     pub fn answer(&self, thread: usize, request: &[u8]) -> Option<Vec<Bytes>> {
         let (header, arguments) = InHeader::read_from_prefix(request).ok()?;
         let (read, _) = TransferIn::read_from_prefix(arguments).ok()?;
-        // A read with `O_NONBLOCK` may be a ring's (`rereads`).
         if header.opcode != Opcode::Read as u32
             || read.flags & TRANSFER_LOCK_OWNER == 0
-            || read.file_flags & libc::O_NONBLOCK as u32 != 0
             || now().as_nanos() >= self.lease_end_nanos.load(SeqCst)
         {
             return None;
         }
-        let pieces = self.readers.read().ok()?.get(&read.handle)?.read(read.offset, read.size as usize)?;
+        let pieces = self.readers.read().ok()?.get(&read.handle)?.read(header.thread, read)?;
         let mut tally = self.tallies[thread].0.lock().expect("a panic stops the node");
         let is_watched = self.are_watched.load(Relaxed) && tally.len() < TALLIED_MAX;
         let key = if is_watched { (header.uid, header.thread, header.node) } else { (header.uid, 0, 0) };
@@ -97,7 +111,7 @@ impl Offers {
         self.readers().clear();
     }
 
-    fn readers(&self) -> RwLockWriteGuard<'_, FxHashMap<u64, CachedReader>> {
+    fn readers(&self) -> RwLockWriteGuard<'_, FxHashMap<u64, Offered>> {
         self.readers.write().expect("a panic stops the node")
     }
 }
@@ -114,17 +128,24 @@ impl Adapter {
         &self.offers
     }
 
-    /// Offers the descriptor `open`, which has this `number`, if its reads need nothing but the file's bytes.
-    pub(in crate::calls) fn offer(&self, number: u64, open: &OpenFile) {
+    /// Offers the descriptor through which a read was `asked`, if its reads need nothing but the file's bytes.
+    pub(in crate::calls) fn offer(&self, asked: Asked<'_>) {
+        let Asked { open, thread, transfer: TransferIn { handle: number, file_flags, .. }, .. } = asked;
         if self.offers.are_wanted.load(Relaxed)
             && self.stage.get() == Stage::Serving
             && !self.pins.may_be_any()
-            && !open.rereads.concern(0)
+            && !self.must_guard(asked)
             && self.may_skip_admission(open.file().id)
             && let Some(reader) = self.fs.cached_reader(&open.handle)
         {
             open.offer.set(open.offer.take().or_else(|| Some(Offer(self.offers.clone(), number))));
-            self.offers.readers().insert(number, reader);
+            let mut readers = self.offers.readers();
+            let threads = self.may_lose_position(file_flags).then(|| {
+                let mut threads = readers.remove(&number).and_then(|it| it.threads).unwrap_or_default();
+                threads.insert(thread);
+                threads
+            });
+            readers.insert(number, Offered { reader, file_flags, threads });
         }
     }
 

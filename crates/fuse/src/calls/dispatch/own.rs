@@ -3,23 +3,33 @@
 //! Such a call is made for a request that is waiting, and that may hold a lock or keep one from going. So the way to the
 //! inode is answered at once: it takes no lock, checks no right, and tells the kernel nothing that it may keep. So are the
 //! requests with which the kernel checks permissions on that way. Only a `stat` that may move an open file's size needs a lock,
-//! that of the file itself, and whoever waits for it holds none.
+//! that of the file itself, and whoever waits for it holds none. A seek may be held for that `stat` (`cache/lowering.rs`), or for a cut (`cache/cuts.rs`).
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{failpoint, sleep};
+use allmend_env::{failpoint, now, sleep};
 use rustix::io::Errno;
 
 use crate::cache::inodes::Inode;
 use crate::calls::xattrs::{last_acl, sized};
 use crate::calls::{Adapter, Answer, errno};
-use crate::kernel::inode_named;
-use crate::protocol::abi::{Attr, Opcode, OpenOut, XattrIn, opened};
+use crate::protocol::abi::{Attr, Opcode, OpenIn, OpenOut, XattrIn, opened};
 use crate::protocol::reply::{Reply, Timeout};
 use crate::protocol::request::Request;
 
 const HAND_OVER_POLL: Duration = Duration::from_millis(10);
+
+/// After so long without a lease, the node keeps no inode locked for a cut. A job that waits for that lock cannot be killed.
+const OUTAGE_MIN: Duration = Duration::from_millis(700);
+
+/// A flush would wait for the file's write-backs, and on older kernels for its lock (`fuse_flush`).
+const OWN_FILE: u32 = opened::KEEP_CACHE | opened::NO_FLUSH;
+
+/// No handle has this descriptor's number, so its release closes nothing.
+fn opened_as(flags: u32) -> Reply {
+    Reply::small(OpenOut { flags, ..Default::default() })
+}
 
 /// No program sees this reply, so it can allow for a link that the kernel is about to take off.
 fn to_ourselves(inode: &Inode, mut attributes: Attr, timeout: Timeout) -> Reply {
@@ -30,12 +40,9 @@ fn to_ourselves(inode: &Inode, mut attributes: Attr, timeout: Timeout) -> Reply 
 /// The reply to those of a node's own requests that are the same for any inode, even one that it has disowned. The read gate
 /// opens the file of each read that it lets through. If it could not, that read would get `EPERM`.
 pub fn reply_for_any_inode(opcode: Opcode) -> Option<Reply> {
-    // No handle has this number, so its release closes nothing.
-    let open = |flags| Some(Reply::small(OpenOut { flags, ..Default::default() }));
     match opcode {
-        Opcode::Opendir => open(opened::KEEP_CACHE),
-        // Its close would wait for the file's write-backs, and on older kernels for its lock (`fuse_flush`).
-        Opcode::Open => open(opened::KEEP_CACHE | opened::DIRECT_IO | opened::NO_FLUSH),
+        Opcode::Opendir => Some(opened_as(opened::KEEP_CACHE)),
+        Opcode::Open => Some(opened_as(OWN_FILE | opened::DIRECT_IO)),
         // Not a `READ`: an empty answer would fill a page with zeros.
         Opcode::Flush | Opcode::Syncfs => Some(Reply::Empty),
         _ => None,
@@ -44,19 +51,13 @@ pub fn reply_for_any_inode(opcode: Opcode) -> Option<Reply> {
 
 impl Adapter {
     pub(in crate::calls) async fn own_call(&self, opcode: Opcode, request: &mut Request) -> Answer {
-        if let Some(reply) = reply_for_any_inode(opcode) {
+        if opcode == Opcode::Open && request.peek::<OpenIn>()?.flags & crate::OPEN_FOR_PAGES.bits() != 0 {
+            return Ok(opened_as(OWN_FILE));
+        } else if let Some(reply) = reply_for_any_inode(opcode) {
             return Ok(reply);
         }
         let (thread, inode) = (request.header.thread, &self.inode(request.inode())?);
         match opcode {
-            Opcode::Lookup => {
-                let named = inode_named(&request.take_name()?).and_then(|id| self.inode(id).ok());
-                let inode = named
-                    .filter(|inode| self.cache.is_in_use(inode) && !inode.file.id.is_directory())
-                    .ok_or(Errno::NOENT)?;
-                self.cache.inodes.borrow().repeat(&inode);
-                Ok(Reply::Entry(inode.entry(self.cache.tell_nothing(&inode, thread))))
-            }
             Opcode::Getattr => {
                 let is_stat = self.cache.kernel.is_own_stat(thread);
                 if is_stat {
@@ -73,6 +74,9 @@ impl Adapter {
                     true if inode.attributes.rights.are_being_stored()
                         || inode.attributes.is_losing_link.get() =>
                     {
+                        if self.cache.features.caches_reads {
+                            inode.size.own_stat_answered();
+                        }
                         self.cache.tell_to_store(inode, thread)
                     }
                     _ => self.cache.tell_again(inode),
@@ -81,14 +85,17 @@ impl Adapter {
             }
             Opcode::Getxattr => {
                 let XattrIn { size, .. } = request.take()?;
-                if request.take_name()? == crate::PROBE_ATTRIBUTE {
-                    self.cache.kernel.note_probe(thread, inode.file.id.block().0);
-                    return Err(Errno::NODATA);
-                }
                 self.cache.keep_no_acl(inode);
                 sized(last_acl(inode)?.into(), size)
             }
-            _ => Err(Errno::ACCESS),
+            _ => {
+                if opcode == Opcode::Lseek {
+                    let is_in_outage = || now() >= self.fs.cluster().lease_end() + OUTAGE_MIN;
+                    inode.keep_for_cuts(|| !self.is_serving() || is_in_outage()).await;
+                }
+                failpoint("fuse.own_call.before_refusal").await;
+                Err(Errno::ACCESS)
+            }
         }
     }
 

@@ -16,6 +16,7 @@
 //! `Adapter::doomed`). Its second try finds a *private* inode under that name, which may as well be dead. But if that
 //! directory could not be removed, it keeps its inode. Should it be displaced too, the call fails as it would have at that lookup.
 //! A rename onto its own name removes nothing, so its directory need not be empty.
+//! A rename that is sent back for a removed directory on its way gets a private target too, since it cannot be sent back again.
 //!
 //! A create is sent back if it meets a symbolic link, a FIFO or a stranger's file in a sticky directory, which the kernel
 //! must follow, open or judge by itself. If the name is empty again by then, its second try finds that *obstacle* all the
@@ -26,8 +27,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use allmend_env::{Bug, Instant, now, planted, sleep, spawn};
-use allmend_fs::{Entry, Handle};
-use bytes::Bytes;
+use allmend_fs::{Entry, FileId, Handle};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 
@@ -35,6 +35,7 @@ use crate::cache::count;
 use crate::cache::inodes::Name;
 use crate::calls::dentries::sightings::make_room;
 use crate::calls::{Adapter, Answer};
+use crate::kernel::ending;
 use crate::protocol::abi::{NodeId, Opcode};
 use crate::protocol::reply::Reply;
 use crate::protocol::request::Request;
@@ -82,8 +83,8 @@ impl Retry {
 /// The name under which a call that was sent back is to find a private inode.
 #[derive(Clone)]
 struct Target {
-    /// Only the last component counts, since the second walk may lead to another parent.
-    name: Bytes,
+    /// Only the last component counts, since the second walk may lead to another parent. This is its [`ending`].
+    ending: u64,
     /// The names like it that the first try has used for something else.
     spared: Vec<Name>,
     /// Whether the first try was a rename of this very name.
@@ -92,6 +93,14 @@ struct Target {
     dead_end: Option<Name>,
     /// Why the directory that was last found under such a name could not be removed.
     refusal: Option<(Name, Errno)>,
+    /// That directory, and where it was found.
+    found: Option<(Name, FileId)>,
+}
+
+impl Target {
+    fn new(ending: u64, spared: Vec<Name>) -> Self {
+        Self { ending, spared, is_source: false, dead_end: None, refusal: None, found: None }
+    }
 }
 
 impl Retries {
@@ -99,6 +108,16 @@ impl Retries {
         let thread = request.header.thread;
         let threads = self.threads.borrow();
         threads.get(&thread).is_some_and(|retry| thread != 0 || retry.since.elapsed() < UNSEEN_RETRY_MAX)
+    }
+
+    /// Notes that an earlier node has sent `thread` back.
+    pub fn inherit(&self, thread: u32) {
+        self.threads.borrow_mut().insert(thread, Retry::new(None, None));
+    }
+
+    /// Notes that the second try of `thread` has ended.
+    pub fn end(&self, thread: u32) {
+        self.threads.borrow_mut().remove(&thread);
     }
 
     /// When the sender of `request` was last sent back, if it is retrying.
@@ -109,7 +128,7 @@ impl Retries {
     /// Whether a directory that the sender of `request` finds under `name` is to get a private inode.
     pub fn wants_private(&self, request: &Request, name: &Name) -> bool {
         let is_for = |target: &Target| {
-            target.name == name.1
+            target.ending == ending(&name.1)
                 && !target.spared.contains(name)
                 && target.dead_end.as_ref().is_none_or(|dead_end| dead_end == name)
         };
@@ -122,7 +141,16 @@ impl Retries {
         self.with_target(request, |target| target.is_source = true);
     }
 
-    /// Whether that has been noted.
+    /// Notes that a second try has found `dir` under a `name` like its target's. If it has just found another directory there, it
+    /// is taken to be renaming that name to itself.
+    pub fn note_found(&self, request: &Request, name: &Name, dir: FileId) {
+        self.with_target(request, |target| {
+            let before = target.found.replace((name.clone(), dir));
+            target.is_source |= before.is_some_and(|(other, file)| other == *name && file != dir);
+        });
+    }
+
+    /// Whether either has been noted.
     pub fn is_onto_own_name(&self, request: &Request) -> bool {
         self.with_target(request, |target| target.is_source && request.header.thread != 0) == Some(true)
     }
@@ -181,9 +209,16 @@ impl Retries {
     /// Sends back a call that was about to remove or replace `target`, and that has used `others` on its way.
     pub fn send_back(&self, request: &Request, target: &Name, others: impl Iterator<Item = Name>) -> Errno {
         let spared = others.filter(|other| other.1 == target.1 && other != target).collect();
-        let target =
-            Some(Target { name: target.1.clone(), spared, is_source: false, dead_end: None, refusal: None });
-        let retry = Retry::new(target, None);
+        self.send_back_to(request, Target::new(ending(&target.1), spared))
+    }
+
+    /// Sends back a rename that may not have come to its target yet, whose name has this `ending`.
+    pub fn send_back_early(&self, request: &Request, ending: u64) -> Errno {
+        self.send_back_to(request, Target::new(ending, Vec::new()))
+    }
+
+    fn send_back_to(&self, request: &Request, target: Target) -> Errno {
+        let retry = Retry::new(Some(target), None);
         self.threads.borrow_mut().insert(request.header.thread, retry);
         Errno::STALE
     }
@@ -280,6 +315,7 @@ impl Adapter {
 #[cfg(test)]
 mod tests {
     use allmend_env::sim::Sim;
+    use bytes::Bytes;
     use zerocopy::{FromZeros, IntoBytes};
 
     use super::*;

@@ -235,9 +235,7 @@ impl Adapter {
             return Ok(());
         }
         kernel.note_waiter(thread);
-        // Each way can be blocked where the other is not: the flusher by another file, and an ordinary user's way to an
-        // inode by a call in the root directory. The flusher goes first, since watches do not see it, unless calls
-        // would pile up behind it.
+        // The flusher goes first, since watches do not see it, unless another file blocks it and calls would pile up.
         let is_held_up = self.may_flusher_be_held_up();
         let by_flusher = async {
             if is_held_up {

@@ -9,12 +9,15 @@ use std::future::pending;
 use std::rc::Rc;
 
 use allmend_env::now;
+use allmend_fs::Intent;
 use rustix::io::Errno;
 
 use super::begun::Mark;
-use super::{Phase, Succession};
+use super::{Loser, Loss, Phase, Succession};
 use crate::calls::{Adapter, Answer};
-use crate::protocol::abi::{CopyIn, Opcode, TRANSFER_LOCK_OWNER, TransferIn, WRITE_CACHE};
+use crate::protocol::abi::{
+    CopyIn, GETATTR_HANDLE, GetattrIn, Opcode, TRANSFER_LOCK_OWNER, TransferIn, WRITE_CACHE,
+};
 use crate::protocol::reply::Reply;
 use crate::protocol::request::Request;
 use crate::tables::Note;
@@ -25,8 +28,9 @@ pub const RESENT: u64 = 1 << 63;
 /// Must be kept until the reply has been sent.
 pub struct Admitted {
     succession: Rc<Succession>,
-    unique: u64,
-    mark: Rc<Cell<Option<Mark>>>,
+    pub(super) unique: u64,
+    pub(super) mark: Rc<Cell<Option<Mark>>>,
+    pub(super) intent: Cell<Option<Rc<Intent>>>,
     is_working: bool,
     /// Whether it is a change that has been refused, for reasons that are all durable.
     is_refusal_confirmed: Cell<bool>,
@@ -82,11 +86,21 @@ impl Kind {
     }
 }
 
+/// Whether a request would change the volume.
+pub(in crate::calls) fn is_change(opcode: Opcode, request: &Request) -> bool {
+    matches!(Kind::of(opcode, request), Kind::Change | Kind::WriteBack)
+}
+
 /// The descriptor that a request has come through, if it says.
 fn handle_of(opcode: Opcode, request: &Request) -> Option<u64> {
     use Opcode::*;
     if opcode == Copy {
         return request.peek().ok().map(|copy: CopyIn| copy.to_handle);
+    }
+    if opcode == Getattr {
+        // A cached read may send nothing else.
+        let asked: GetattrIn = request.peek().ok()?;
+        return (asked.flags & GETATTR_HANDLE != 0).then_some(asked.handle);
     }
     let is_first =
         matches!(opcode, Read | Write | Flush | Fsync | Fallocate | Lseek | Getlk | Setlk | Setlkw)
@@ -115,7 +129,7 @@ impl Adapter {
         let (kind, handle) = (Kind::of(opcode, request), handle_of(opcode, request));
         // A release names no thread. Only the node's own opens get this handle.
         let is_own_release = kind == Kind::Release && handle == Some(0);
-        if is_own_release || self.cache.kernel.is_ours(thread) || self.following.is_walking(thread) {
+        if is_own_release || self.is_own_thread(thread) {
             // The takeover and the hand-over depend on these, and they end with this process.
             let mut answer = self.carry_out(opcode, request).await;
             answer
@@ -131,6 +145,7 @@ impl Adapter {
             succession: succession.clone(),
             unique,
             mark: Rc::default(),
+            intent: Cell::default(),
             is_working: false,
             is_refusal_confirmed: Cell::new(false),
         };
@@ -162,6 +177,22 @@ impl Adapter {
         (answer, Some(admitted))
     }
 
+    fn is_own_thread(&self, thread: u32) -> bool {
+        self.cache.kernel.is_ours(thread) || self.following.is_walking(thread)
+    }
+
+    /// Keeps a second try's `request`, which has done nothing yet, waiting as if it had not been let in. False if it is the node's own.
+    pub(in crate::calls) async fn sit_out_hand_over(&self, request: &Request) -> bool {
+        if self.is_own_thread(request.header.thread) {
+            return false;
+        }
+        let succession = self.succession();
+        succession.stop_working();
+        succession.until(|| !self.turns.is_paused()).await;
+        succession.working.update(|count| count + 1);
+        true
+    }
+
     /// Keeps a request waiting while the mount changes hands.
     async fn wait_outside(
         &self,
@@ -181,7 +212,7 @@ impl Adapter {
         // Its pages are locked, and the others must be dropped around them.
         let _fill = inode.as_ref().zip(request.peek().ok()).filter(|_| kind == Kind::Fill).map(
             |(inode, TransferIn { offset, size, .. })| {
-                self.cache.begin_fill(inode, offset..offset + u64::from(size), unique)
+                self.cache.begin_fill(inode, offset..offset + u64::from(size), unique, request.header.thread)
             },
         );
         let is_open = || succession.phase.get() == Phase::Serving;
@@ -266,15 +297,11 @@ impl Adapter {
         }
         let half_made = admitted.mark.get().map(|_| request.peek().ok().filter(|_| opcode == Opcode::Write));
         let answer = match kind {
-            // Its source may have changed.
-            Kind::Change if opcode == Opcode::Copy && half_made.is_some() => Err(Errno::IO),
-            Kind::Change => {
-                self.carry_out_marked((admitted.unique, admitted.mark.clone()), opcode, request).await
-            }
+            Kind::Change => self.carry_out_marked(admitted, opcode, request).await,
             _ => self.carry_out(opcode, request).await,
         };
         if matches!(opcode, Opcode::Setlk | Opcode::Setlkw) && answer.is_ok() {
-            self.await_patience().await;
+            self.ask_patience_for_lock().await;
         }
         // `ESTALE` only has the kernel look again, which must follow soon.
         if kind == Kind::Change && answer.as_ref().is_err_and(|errno| *errno != Errno::STALE) {
@@ -284,18 +311,30 @@ impl Adapter {
             // The error may be the first sign of a fence.
             _ = Box::pin(self.fs.cluster().restate()).await;
         }
+        if let Some(write) = half_made
+            && matches!(answer, Err(Errno::IO))
+            && self.fs.expect_not_stopped().is_ok()
+        {
+            Box::pin(self.leave_in_doubt(opcode, request, write)).await;
+        }
         match self.fs.expect_not_stopped() {
             Err(_) if self.is_serving() => pending().await,
             // No successor follows a node that is leaving, and the change may not be durable.
             Err(_) if kind == Kind::Change => Err(Errno::IO),
-            _ => answer.inspect_err(|errno| {
-                if let Some(write) = half_made.filter(|_| *errno == Errno::IO) {
-                    let thread = request.header.thread;
-                    tracing::warn!("the {opcode:?} of thread {thread} fails, since the last node may or may not have made it");
-                    succession.jobs.leave_in_doubt(thread, write);
-                }
-            }),
+            _ => answer,
         }
+    }
+
+    /// For a `request` that fails since the last node may or may not have carried it out.
+    async fn leave_in_doubt(&self, opcode: Opcode, request: &Request, write: Option<TransferIn>) {
+        let (jobs, thread) = (&self.succession().jobs, request.header.thread);
+        let reason = format!("has a {opcode:?} that the last node may or may not have made");
+        let reason = self.with_path(&reason, request.inode());
+        if self.interrupts.is_abandoned(request) || !jobs.cannot_bear_doubt(thread, write) {
+            return tracing::warn!("{} {reason}, and that fails", jobs.describe(thread));
+        }
+        let member = jobs.member(thread);
+        _ = jobs.end(vec![Loser { member, known_at: now(), loss: Loss::Work, reason }]).await;
     }
 
     /// Notes all that `answer` makes true. The reply must follow in this turn.
@@ -308,7 +347,7 @@ impl Adapter {
         request: &Request,
         mut answer: Answer,
     ) -> Answer {
-        if self.interrupts.is_abandoned(request) {
+        if self.interrupts.is_abandoned(request) || self.is_in_snapshots(request.inode()) {
             return answer;
         }
         let inode = self.inode(request.inode()).ok();
@@ -321,6 +360,9 @@ impl Adapter {
         shown.inspect(|inode| self.be_present_in(inode));
         if let Some((inode, record)) = shown.and_then(|inode| Some((inode, inode.record?))) {
             let told = inode.attributes.told();
+            if inode.attributes.rights.doubts_running_checks() {
+                record.note_lost_acl();
+            }
             record.set_told(&told);
             if kind == Kind::Fill && answer.is_ok() {
                 record.set_pages(Some(&told));

@@ -2,12 +2,14 @@
 
 use std::rc::Rc;
 
+use allmend_env::{Instant, now};
 use allmend_fs::{FileId, READ, WRITE};
 use zerocopy::FromBytes;
 
 use super::admission::Kind;
 use super::{Member, RESENT, Succession};
 use crate::cache::inodes::Inode;
+use crate::calls::compat::io_uring::RingRecord;
 use crate::calls::handles::rights_for;
 use crate::calls::{Adapter, Answer};
 use crate::protocol::abi::{Attr, NodeId, Opcode, OpenOut};
@@ -29,6 +31,10 @@ const LOCKER: usize = 6;
 /// The file's `mtime` when it was opened.
 const MODIFIED: usize = 7;
 
+/// The words of its annex: when [`OPENER`] and [`LOCKER`] called, or an earlier time.
+const OPENED_AT: usize = 0;
+const LOCKED_AT: usize = 1;
+
 /// A directory has no other flags. An NFS server has opened this one for a listing.
 pub(super) const IS_SERVED: u32 = libc::O_PATH as u32;
 const IS_UNNAMED: u64 = 1 << 32;
@@ -41,6 +47,9 @@ const HAS_LOST_WRITE: u64 = 1 << 35;
 const IS_SOUND: u64 = 1 << 40;
 /// Its next `WRITE` is the first of a call.
 const IS_BETWEEN_CALLS: u64 = 1 << 41;
+/// These two are its [`RingRecord`].
+const MAY_BE_CONTINUED: u64 = 1 << 56;
+const IS_POSITION_IN_DOUBT: u64 = 1 << 57;
 
 #[derive(Clone, Copy)]
 pub struct Descriptor(pub Record);
@@ -92,6 +101,13 @@ impl Descriptor {
         !self.has(IS_BETWEEN_CALLS)
     }
 
+    pub fn ring_use(self) -> RingRecord {
+        RingRecord {
+            may_be_continued: self.has(MAY_BE_CONTINUED),
+            is_position_in_doubt: self.has(IS_POSITION_IN_DOUBT),
+        }
+    }
+
     pub fn is_unnamed(self) -> bool {
         self.has(IS_UNNAMED)
     }
@@ -141,6 +157,19 @@ pub fn lockers(tables: &crate::tables::Tables) -> rustc_hash::FxHashSet<u32> {
 }
 
 impl Succession {
+    /// When the opener and the last locker of `descriptor` were known to have their ids.
+    pub(super) fn times_of(&self, descriptor: Descriptor) -> [Instant; 2] {
+        let annex = self.tables.handles_annex.beside(&self.tables.handles, descriptor.0);
+        [OPENED_AT, LOCKED_AT].map(|word| Instant::from_nanos(annex.map_or(0, |it| it.get(word))))
+    }
+
+    fn note_time(&self, record: Record, word: usize) {
+        self.tables
+            .handles_annex
+            .beside(&self.tables.handles, record)
+            .inspect(|it| it.set(word, now().as_nanos()));
+    }
+
     /// Must come before any record of who depends on a write is taken out, since that write may have been dropped.
     pub(super) fn note_dropped_writes(&self, fs: &allmend_fs::Fs) {
         if self.losses_told.replace(fs.losses_told()) != fs.losses_told() {
@@ -170,8 +199,8 @@ impl Succession {
         self.descriptors.borrow().get(&handle).map(|it| it.inode())
     }
 
-    pub(super) fn openers_of(&self, inode: &Inode) -> Vec<Member> {
-        self.descriptors.borrow().values().filter(|it| it.inode() == inode.id).map(|it| it.opener()).collect()
+    pub(super) fn descriptors_of(&self, inode: &Inode) -> Vec<Descriptor> {
+        self.descriptors.borrow().values().filter(|it| it.inode() == inode.id).copied().collect()
     }
 
     pub(super) fn remove_descriptor(&self, handle: u64) {
@@ -182,10 +211,27 @@ impl Succession {
         }
         self.forget_stores(descriptor);
         self.tables.handles.remove(descriptor.0);
+        self.locks.remove_all_of(handle);
     }
 }
 
 impl Adapter {
+    /// Brings the [`RingRecord`] of the descriptor `handle` up to date.
+    pub(in crate::calls) fn record_ring_use(&self, handle: u64) {
+        let descriptor = self.succession.get().and_then(|it| it.descriptors.borrow().get(&handle).copied());
+        if let (Some(Descriptor(record)), Ok(open)) = (descriptor, self.handle(handle)) {
+            let RingRecord { may_be_continued, is_position_in_doubt } = open.ring.record();
+            let flags = MAY_BE_CONTINUED * u64::from(may_be_continued)
+                + IS_POSITION_IN_DOUBT * u64::from(is_position_in_doubt);
+            record.set(FLAGS, record.get(FLAGS) & !(MAY_BE_CONTINUED | IS_POSITION_IN_DOUBT) | flags);
+        }
+    }
+
+    /// Whether a shared writable mapping can be made of `descriptor` on this mount.
+    pub(super) fn can_store(&self, descriptor: Descriptor) -> bool {
+        self.cache.features.maps_direct_files && descriptor.can_store()
+    }
+
     /// Whether the descriptor `handle` of `inode` would cost its job something if the node were fenced.
     pub(super) fn has_locks_or_pages(
         &self,
@@ -199,7 +245,9 @@ impl Adapter {
     }
 
     pub(super) fn index_descriptors(&self, succession: &Succession) {
-        succession.descriptors.borrow().values().for_each(|it| succession.watch_for_stores(*it));
+        for descriptor in succession.descriptors.borrow().values().filter(|it| self.can_store(**it)) {
+            succession.watch_for_stores(*descriptor);
+        }
         let entry = |it: &Descriptor| Some((it.locker().and(self.file_of(it.inode()))?, it.handle()));
         succession.lockers.replace(succession.descriptors.borrow().values().filter_map(entry).collect());
     }
@@ -233,9 +281,9 @@ impl Adapter {
             }
             (_, Ok(Reply::Created(_, opened)), _) => opened.handle,
             (Opcode::Release | Opcode::Releasedir, _, Some(handle)) => {
-                let opener = succession.descriptors.borrow().get(&handle).map(|it| it.opener());
-                if let Some((inode, opener)) = inode.zip(opener) {
-                    self.record_stores_seen(inode, opener);
+                let descriptor = succession.descriptors.borrow().get(&handle).copied();
+                if let Some((inode, descriptor)) = inode.zip(descriptor) {
+                    self.record_stores_seen(inode, descriptor);
                 }
                 inode.inspect(|it| _ = succession.lockers.borrow_mut().remove(&(it.file.id, handle)));
                 return succession.remove_descriptor(handle);
@@ -248,6 +296,7 @@ impl Adapter {
                 let holds = self.fs.holds_locks(&open.handle);
                 if holds && matches!(opcode, Opcode::Setlk | Opcode::Setlkw) && answer.is_ok() {
                     record.set(LOCKER, caller());
+                    succession.note_time(record, LOCKED_AT);
                 }
                 if holds {
                     record.set(FLAGS, record.get(FLAGS) | HAS_LOCKS);
@@ -290,7 +339,10 @@ impl Adapter {
         let words =
             [opened, inode.id.0, flags, opener, unique, losses, opener, modified(&inode.attributes.told())];
         let record = succession.tables.handles.add(&words);
+        succession.note_time(record, OPENED_AT);
         succession.descriptors.borrow_mut().insert(opened, Descriptor(record));
-        succession.watch_for_stores(Descriptor(record));
+        if self.can_store(Descriptor(record)) {
+            succession.watch_for_stores(Descriptor(record));
+        }
     }
 }

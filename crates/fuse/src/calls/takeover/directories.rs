@@ -27,12 +27,13 @@ const IN_A_STEP: usize = 8;
 const STEP: Duration = Duration::from_millis(20);
 
 impl Adapter {
-    /// Brings the directories that `getcwd` shows to where they are now, since that asks nobody.
+    /// Brings the directories that `getcwd` shows to where they are now, since that asks nobody. An open one is an `fchdir` away.
     pub(super) async fn follow_working_directories(&self, succession: &Succession) {
         let numbers = FxHashSet::from_iter(succession.jobs.working_directories().await.into_iter().flatten());
         let mut shown = BTreeMap::new();
         let all = self.cache.inodes.borrow().all();
-        for inode in all.into_iter().filter(|inode| numbers.contains(&inode.file.id.block().0)) {
+        let is_shown = |it: &Rc<Inode>| it.opens.get() > 0 || numbers.contains(&it.file.id.block().0);
+        for inode in all.into_iter().filter(is_shown) {
             let mut next = Some(inode);
             while let Some(inode) = next.filter(|it| can_move(it) && !shown.contains_key(&it.id.0))
                 && let Some((parent, _)) = inode.name()
@@ -57,12 +58,16 @@ impl Adapter {
         let mut directories = self.cache.inodes.borrow().all();
         directories.retain(|inode| can_move(inode));
         directories.iter().filter(|it| it.opens.get() > 0).for_each(|open| self.be_present_in(open));
-        for (count, inode) in directories.into_iter().filter(|inode| is_unheeded(inode)).enumerate() {
+        for (count, inode) in directories.iter().filter(|inode| is_unheeded(inode)).enumerate() {
             if count % IN_A_STEP == IN_A_STEP - 1 {
                 sleep(STEP).await;
             }
-            self.be_present_in(&inode);
+            self.be_present_in(inode);
         }
+        for presence in directories.iter().filter_map(|it| it.file.presence.get()?.as_ref()) {
+            presence.take_effect().await;
+        }
+        self.fs.hear_only_where_present();
     }
 
     /// Must come before `rename` gives `inode` its new name. If its caller is killed, no successor may get to see the request.

@@ -1,6 +1,6 @@
 //! The calls of killed programs that are failed while no node serves. The kernel sends none of them again.
 //!
-//! So what they mean is left in the tables: a close ends its process's `fcntl` locks, which the trustees still have, and an
+//! So what they mean is left in the tables: a close ends its process's `fcntl` locks, which the successor takes up, and an
 //! open has made no descriptor, though the last node may have recorded one.
 
 use zerocopy::{FromBytes, IntoBytes};
@@ -10,7 +10,7 @@ use super::{Phase, RESENT, Succession};
 use crate::calls::Adapter;
 use crate::protocol::abi::{FlushIn, Opcode};
 use crate::protocol::request::Request;
-use crate::tables::{Field, Note, Tables};
+use crate::tables::{Note, Tables};
 
 /// For a successor that has not joined yet, and is about to fail `request`.
 pub fn note_dismissal(tables: &Tables, request: &Request) {
@@ -25,15 +25,9 @@ pub fn note_dismissal(tables: &Tables, request: &Request) {
     }
 }
 
-/// The note begins with the node whose locks it is about, since an older release would leave it in place.
-fn closes_in(tables: &Tables) -> Vec<u8> {
-    let server = tables.header.get(Field::Server);
-    tables.note(Note::Closes).strip_prefix(server.as_bytes()).unwrap_or_default().to_vec()
-}
-
 fn note_close(tables: &Tables, flush: &FlushIn) {
-    let (server, close) = (tables.header.get(Field::Server), [flush.handle, flush.lock_owner]);
-    tables.write_note(Note::Closes, &[server.as_bytes(), &closes_in(tables), close.as_bytes()].concat());
+    let (earlier, close) = (tables.servers_note(Note::Closes), [flush.handle, flush.lock_owner]);
+    tables.write_servers_note(Note::Closes, &[&earlier, close.as_bytes()].concat());
 }
 
 impl Adapter {
@@ -48,7 +42,7 @@ impl Adapter {
 
     /// For a successor that has taken the locks back.
     pub(super) fn end_locks_of_dismissed(&self, succession: &Succession) {
-        for close in closes_in(&succession.tables).chunks(size_of::<[u64; 2]>()) {
+        for close in succession.tables.servers_note(Note::Closes).chunks(size_of::<[u64; 2]>()) {
             let [handle, lock_owner] = <[u64; 2]>::read_from_bytes(close).expect("a note is whole");
             self.end_locks(&FlushIn { handle, lock_owner, ..Default::default() });
         }

@@ -11,13 +11,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Crowd, Instant, failpoint, now, pause_for, sleep, spawn, timeout};
-use allmend_fs::{Bequest, TRUST_TIME};
+use allmend_fs::TRUST_TIME;
 use futures::future::join_all;
-use futures::{StreamExt, stream};
 use rustc_hash::FxHashMap;
 
-use super::descriptors::Descriptor;
-use super::resuming::AT_ONCE;
 use super::{Phase, Succession};
 use crate::cache::inodes::Inode;
 use crate::calls::Adapter;
@@ -50,6 +47,7 @@ impl Adapter {
                     "the kernel has had more than the tables can hold, so only an unmount will do".into()
                 );
             }
+            self.turns.pause().await;
             succession.enter(Phase::HandingOver);
             self.offers.withdraw_all();
             let end = now() + patience;
@@ -65,8 +63,10 @@ impl Adapter {
                 }
             };
             if matches!(outcome, Ok(true)) {
+                self.cache.is_changing_hands.set(true);
                 return Ok(());
             }
+            self.turns.resume();
             succession.enter(Phase::Serving);
             outcome.map_err(|error| error.to_string())?;
             sleep(BETWEEN_TRIES).await;
@@ -83,6 +83,7 @@ impl Adapter {
     /// Leaves the cluster after [`Adapter::hand_over`]. If that fails, the others recover this node, which loses nothing.
     #[allmend_env::boxed]
     pub async fn leave_to_successor(&self) {
+        self.turns.end_reservation();
         let leave = async {
             self.cache.doubt_everything().await;
             self.handles.close_all();
@@ -149,10 +150,18 @@ impl Adapter {
     async fn bequeath(&self, succession: &Succession, end: Instant) -> allmend_fs::Result<bool> {
         let (tables, open) = (&succession.tables, self.open_by_number(succession));
         let handles = open.iter().map(|(number, file)| (*number, &file.handle));
-        let Some(bequest) = self.fs.bequeath_within(end - now(), handles).await? else { return Ok(false) };
+        let id: u64 = allmend_env::random();
+        tables.write_note(Note::Estate, &id.to_ne_bytes());
+        tables.header.set(Field::EntrustedAt, now().as_nanos());
+        let Some(bequest) = self.fs.bequeath_within(end - now(), id, handles).await? else {
+            return Ok(false);
+        };
+        failpoint("fuse.handover.entrusted").await;
         tables.write_note(Note::Bequest, &serde_json::to_vec(&bequest).expect("it has no map"));
+        tables.write_note(Note::Estate, &[]);
         failpoint("fuse.handover.bequeathed").await;
-        for inode in self.cache.inodes.borrow().all().iter().filter(|it| !it.file.may_lack_write_backs()) {
+        let has_none = |it: &&Rc<Inode>| !it.file.may_lack_write_backs() && !it.reading.has_old_pages();
+        for inode in self.cache.inodes.borrow().all().iter().filter(has_none) {
             inode.record.inspect(|record| record.set_pages(None));
         }
         succession.note_dropped_writes(&self.fs);
@@ -160,31 +169,8 @@ impl Adapter {
         Ok(true)
     }
 
-    fn open_by_number(&self, succession: &Succession) -> FxHashMap<u64, Rc<OpenFile>> {
+    pub(super) fn open_by_number(&self, succession: &Succession) -> FxHashMap<u64, Rc<OpenFile>> {
         let descriptors = succession.descriptors.borrow();
         descriptors.keys().filter_map(|number| Some((*number, self.handle(*number).ok()?))).collect()
-    }
-
-    /// For a successor that has opened the files again. Returns the descriptors whose locks, if they had any, are lost.
-    pub(super) async fn take_locks_back(
-        &self,
-        succession: &Succession,
-    ) -> allmend_fs::Result<Vec<Descriptor>> {
-        let Ok(bequest) = serde_json::from_slice::<Bequest>(&succession.tables.note(Note::Bequest)) else {
-            self.fs.reopened();
-            return Ok(succession.descriptors.borrow().values().copied().collect());
-        };
-        let open = self.open_by_number(succession);
-        // The trustees keep extenders waiting for this.
-        let raise = async |inode: Rc<Inode>| {
-            if let Ok(attr) = self.fs.getattr(inode.file.id).await {
-                self.cache.raise_unless_current(&inode.file, attr.size).await;
-            }
-        };
-        let without_pages = self.handles.open_files().into_iter().filter(|inode| inode.filled.is_empty());
-        stream::iter(without_pages).for_each_concurrent(AT_ONCE, raise).await;
-        let lost = self.fs.inherit(&bequest, |number| open.get(&number).map(|file| &file.handle)).await?;
-        self.end_locks_of_dismissed(succession);
-        Ok(lost.iter().filter_map(|number| succession.descriptors.borrow().get(number).copied()).collect())
     }
 }

@@ -1,7 +1,7 @@
 //! Going on with a kernel that an earlier process has served.
 //!
 //! No program is answered until the kernel doubts all that it was told, has lost every page, and has each open file's
-//! size; and until every job is barred that may have lost something.
+//! size; and until every job is killed and barred that may have lost something.
 //!
 //! A page belongs to an inode and not to a job, and a store to it asks nobody. So an inode whose pages a barred job can
 //! dirty, or that may have shown wrong bytes, is *disowned*: the node forgets it. Its fills and write-backs fail from
@@ -19,15 +19,14 @@ use futures::{StreamExt, stream};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::descriptors::{Descriptor, open_inodes};
-use super::risks::Stake;
 use super::verdict::{LOST_STORES, Verdict};
-use super::{Phase, RESENT, Succession};
+use super::{Member, Phase, RESENT, Succession};
 use crate::cache::inodes::Inode;
 use crate::cache::pages::WHOLE_FILE;
 use crate::cache::to_wire;
 use crate::calls::Adapter;
 use crate::calls::handles::rights_for;
-use crate::kernel::WAIT_FOR_UNSEEN;
+use crate::kernel::{User, WAIT_FOR_UNSEEN};
 use crate::protocol::abi::NodeId;
 use crate::tables::{Field, Note};
 
@@ -37,10 +36,12 @@ pub(super) const AT_ONCE: usize = 64;
 /// How long programs wait for their working directories to be moved. A waiting call may have locked a directory on the way.
 const FOLLOWING_MAX: Duration = Duration::from_millis(500);
 
-/// How long they wait for the sizes of the files that are open only for reading.
+/// How long they wait for the sizes of the files that have shrunk, and are open only for reading.
 const LOWERING_MAX: Duration = Duration::from_secs(2);
 
 const STALE: &str = "may have loaded old bytes from a mapping";
+
+const DROPPING_POLL: Duration = Duration::from_millis(5);
 
 const REOPENING_PAUSE: Duration = Duration::from_millis(200);
 
@@ -53,10 +54,17 @@ impl Adapter {
     /// Reads what the kernel has, so that requests can find it.
     pub(super) async fn restore_tables(&self, succession: &Succession) {
         let tables = &succession.tables;
-        self.cache.restore(tables).await;
-        if tables.header.get(Field::HasMetOverlay) != 0 {
-            self.overlays.note_met();
+        if tables.header.get(Field::Server) == 0 {
+            tables.header.set(Field::HasAlwaysRefused, 1);
+            tables.header.set(Field::RefusesChanges, self.refuses_changes.get().into());
         }
+        self.refuses_changes.set(tables.header.get(Field::RefusesChanges) != 0);
+        self.cache.predates_refusals.set(tables.header.get(Field::HasAlwaysRefused) == 0);
+        self.cache.is_changing_hands.set(true);
+        self.cache.restore(tables).await;
+        succession.inherit_old_ends();
+        self.inherit_second_tries(tables);
+        self.inherit_overlays(tables).await;
         self.handles.go_on_after(tables.header.get(Field::LastHandle));
         let descriptors = tables.handles.records().map(Descriptor).map(|it| (it.handle(), it));
         succession.descriptors.replace(descriptors.collect());
@@ -66,7 +74,7 @@ impl Adapter {
         }
     }
 
-    /// Makes the kernel safe to serve, and bars the jobs that have lost something. `unanswered` has the numbers of all
+    /// Makes the kernel safe to serve, and ends the jobs that have lost something. `unanswered` has the numbers of all
     /// the requests that an earlier process had read, and perhaps others. None has sent a reply since `ended_by`.
     ///
     /// It fails, with the reason, if the mount cannot go on. Otherwise [`Adapter::begin_serving`] must follow.
@@ -89,18 +97,23 @@ impl Adapter {
                 false => open.entry(descriptor.inode()).or_default().push(descriptor),
             }
         }
+        self.cache.outlast_inherited_grants().await;
         // A node that has handed over has seen each reply take effect.
         if header.get(Field::IsOrderly) == 0 {
             sleep_until(ended_by + WAIT_FOR_UNSEEN).await;
         }
         let inodes = self.cache.doubt_everything().await;
-        self.cache.review(&inodes).await;
+        self.cache
+            .review(&inodes, |id, size| succession.ends.note_size(id, size, open.contains_key(&id)))
+            .await;
         let mut verdict = Verdict::default();
         let risks = Vec::from_iter(tables.risks.records());
         if header.get(Field::IsOrderly) == 0 {
-            risks.iter().for_each(|it| verdict.lose_stake(succession, Stake::of(*it)));
+            risks.iter().for_each(|it| verdict.lose_stake(succession, *it));
         }
         self.reopen_all(succession, &open, &mut verdict).await?;
+        // Extenders may be waiting for this, until the locks are taken back.
+        self.raise_old_ends(succession).await;
         // A program may be using it without a descriptor. See `removed`.
         let nameless =
             inodes.iter().filter(|it| it.record.is_some() && it.name().is_none() && it.opens.get() == 0);
@@ -110,7 +123,7 @@ impl Adapter {
         };
         stream::iter(nameless).for_each_concurrent(AT_ONCE, keep).await;
         for descriptor in self.take_locks_back(succession).await.map_err(|error| error.to_string())? {
-            verdict.lose_locks(descriptor);
+            verdict.lose_locks(succession, descriptor);
         }
         self.pass_verdict(succession, &open, &mut verdict).await?;
         risks.into_iter().for_each(|record| tables.risks.remove(record));
@@ -121,7 +134,8 @@ impl Adapter {
             inodes.filter(|inode| std::future::ready(inode.opens.get() > 0 || !inode.filled.is_empty()));
         let renewed = need_work.map(async |inode| self.renew(inode).await.then(|| inode.clone()));
         let open = renewed.buffer_unordered(AT_ONCE).filter_map(std::future::ready).collect().await;
-        pause_for(LOWERING_MAX, spawn(self.this.upgrade().expect("it is in use").lower_sizes(open))).await;
+        let shrunk = succession.ends.shrunk_among(open);
+        pause_for(LOWERING_MAX, spawn(self.this.upgrade().expect("it is in use").lower_sizes(shrunk))).await;
         failpoint("fuse.takeover.renewed").await;
         pause_for(FOLLOWING_MAX, self.follow_working_directories(succession)).await;
         let half_made = succession.half_made.borrow().len();
@@ -138,12 +152,19 @@ impl Adapter {
         let succession = self.succession();
         succession.tables.header.set(Field::PagesWentInTime, 0);
         succession.tables.header.set(Field::IsOrderly, 0);
+        self.begin_pinning_tails(succession);
+        self.record_locks(succession);
+        if let Ok(id) = succession.tables.note(Note::Estate).try_into().map(u64::from_ne_bytes) {
+            let fs = self.fs.clone();
+            spawn(async move { fs.dissolve(id).await });
+        }
         succession.tables.write_note(Note::Bequest, &[]);
         spawn(self.this.upgrade().expect("it is in use").catch_up_on_all());
-        if self.has_locks_or_stores() {
+        if self.has_something_to_lose() {
             self.ask_for_patience();
         }
         self.follow_noted_strays();
+        self.cache.is_changing_hands.set(false);
         succession.enter(Phase::Serving);
     }
 
@@ -155,8 +176,13 @@ impl Adapter {
         verdict: &mut Verdict,
     ) -> Result<(), String> {
         let (header, tainted) = (succession.tables.header, verdict.tainted.clone());
-        let late = (header.get(Field::PagesWentInTime) != 0).then(|| header.late_inodes());
-        let went_in_time = |id: NodeId| late.as_ref().is_some_and(|late| !late.contains(&id.0));
+        let went_in_time = async |id: NodeId| {
+            let is_known = || header.get(Field::PagesWentInTime) != 0;
+            while !is_known() && allmend_env::now().as_nanos() < header.get(Field::PagesDueAt) {
+                sleep(DROPPING_POLL).await;
+            }
+            is_known() && !header.late_inodes().contains(&id.0)
+        };
         let reopen = async |(id, descriptors): (&NodeId, &Vec<Descriptor>)| {
             let inode = self.inode(*id).expect("the kernel has it open");
             let pages = inode.record.filter(|record| record.may_have_pages());
@@ -166,10 +192,13 @@ impl Adapter {
             let loss = match () {
                 () if may_be_dirty => Ok(Some(LOST_STORES)),
                 () if tainted.contains(id) => Ok(Some("may have loaded a write that was not durable")),
-                () => self.reopen(&inode, descriptors).await.map(|attr| {
-                    let has_changed = pages.zip(attr).is_some_and(|(pages, attr)| !pages.pages_match(&attr));
-                    (has_changed && !went_in_time(*id)).then_some(STALE)
-                }),
+                () => match self.reopen(&inode, descriptors).await {
+                    Ok(attr) if pages.zip(attr).is_some_and(|(pages, attr)| !pages.pages_match(&attr)) => {
+                        let were_true = went_in_time(*id).await || self.drop_while_retained(&inode).await;
+                        Ok((!were_true).then_some(STALE))
+                    }
+                    reopened => reopened.map(|_| None),
+                },
             };
             (*id, pages.is_some(), loss)
         };
@@ -179,17 +208,28 @@ impl Adapter {
             let loss = match loss {
                 Ok(None) => continue,
                 Ok(loss) => loss,
-                Err(error) if may_pass(&error) && (!had_pages || went_in_time(id)) => {
+                Err(error) if may_pass(&error) && (!had_pages || went_in_time(id).await) => {
                     tracing::warn!("calls on an open file fail until it can be opened again: {error}");
+                    succession.ends.note_unopened(&self.inode(id).expect("it is open"), &open[&id]);
                     spawn(self.this.upgrade().expect("it is in use").reopen_later(id));
                     continue;
                 }
                 // It has been freed, or is damaged. Each call on it fails, which is no silent loss.
-                Err(_) => (had_pages && !went_in_time(id)).then_some(STALE),
+                Err(_) => (had_pages && !went_in_time(id).await).then_some(STALE),
             };
-            verdict.lose_inode(id, &open[&id], loss);
+            succession.ends.note_lost(&self.inode(id).expect("it is open"), &open[&id]);
+            verdict.lose_inode(succession, id, &open[&id], loss);
         }
         Ok(())
+    }
+
+    /// Drops the pages of `inode`. True if every change of its file has been waiting until now, for the last node's pin.
+    async fn drop_while_retained(&self, inode: &Inode) -> bool {
+        if !inode.record.is_some_and(|it| it.is_tailed()) {
+            return false;
+        }
+        self.cache.drop_pages(&inode.file, WHOLE_FILE, |other| other.id == inode.id).await;
+        self.is_last_node_retained(self.succession()).await
     }
 
     /// Keeps trying a file that could not be read at the takeover, for as long as the kernel has it open.
@@ -200,14 +240,17 @@ impl Adapter {
             succession.until(|| succession.phase.get() == Phase::Serving).await;
             let missing = succession.descriptors.borrow().values().find(is_missing).copied();
             let (Some(descriptor), Ok(inode), true) = (missing, self.inode(id), self.is_serving()) else {
-                return;
+                return succession.ends.note_raised(id);
             };
             let number = descriptor.handle();
             match self.reopen(&inode, &[descriptor]).await {
                 Ok(_) if succession.inode_of(number).is_none() => _ = self.handles.close(number),
                 Ok(_) => self.renew_attributes(&inode).await,
                 Err(error) if may_pass(&error) => sleep(REOPENING_PAUSE).await,
-                Err(_) => return,
+                Err(_) => {
+                    self.cache.hide_end(&inode).await;
+                    return succession.ends.note_raised(id);
+                }
             }
         }
     }
@@ -243,11 +286,18 @@ impl Adapter {
             if rights == EXECUTE && !descriptor.has_modified(&to_wire(&attr)) {
                 return Err(Error::Stale);
             }
+            // Before the inode counts as open, since news may then raise its size.
+            self.succession().ends.compare(inode, *descriptor, attr.size);
             let mapper = self.mapper_for(inode, flags).await;
-            self.handles.as_number(number, || self.opened(inode, handle, flags, mapper));
+            let (Member { thread, group }, [known_at, _]) =
+                (descriptor.opener(), self.succession().times_of(*descriptor));
+            let opener = User { group, thread, is_alone: false, known_at, opened_at: known_at };
+            self.handles.as_number(number, || self.opened(inode, handle, flags, mapper, opener));
             let open = self.handle(number).expect("it was added");
             open.may_be_in_a_call.set(descriptor.may_be_in_a_call());
-            open.rereads.is_inherited.set(true);
+            open.written_ahead.set(super::ahead::WrittenAhead::through(inode.id, &self.succession().tables));
+            open.ring.inherit(descriptor.ring_use());
+            self.cache.consider_tail(inode, to_wire(&attr).mtime);
             last = Some(to_wire(&attr));
         }
         if inode.file.is_mapped() {
@@ -260,7 +310,9 @@ impl Adapter {
     /// Drops the pages of `inode`, and returns whether it is an open file. That is then no smaller than it should be.
     async fn renew(&self, inode: &Rc<Inode>) -> bool {
         self.cache.drop_pages(&inode.file, WHOLE_FILE, |other| other.id == inode.id).await;
-        inode.record.inspect(|record| record.set_pages(None));
+        if inode.opens.get() > 0 || !inode.reading.has_old_pages() {
+            inode.record.inspect(|record| record.set_pages(None));
+        }
         let is_open = inode.opens.get() > 0 && !inode.file.id.is_directory();
         if is_open {
             self.renew_attributes(inode).await;
@@ -268,8 +320,7 @@ impl Adapter {
         is_open
     }
 
-    /// Gives back the ends that the watchdog has hidden. That takes three calls of the node's own for each, and no request
-    /// depends on it.
+    /// That takes three calls of the node's own for each, and no request depends on it.
     async fn lower_sizes(self: Rc<Self>, inodes: Vec<Rc<Inode>>) {
         let succession = self.succession();
         let lower = async |inode: Rc<Inode>| {

@@ -78,6 +78,19 @@ impl Stake {
     }
 }
 
+/// Where a loss would be, and when the ids of its loser were known to be his.
+#[derive(Clone, Copy)]
+pub(super) struct Scene {
+    pub inode: NodeId,
+    pub known_at: Instant,
+}
+
+impl Scene {
+    fn now_in(inode: NodeId) -> Self {
+        Self { inode, known_at: now() }
+    }
+}
+
 type Stakes = FxHashMap<Stake, Record>;
 
 /// Those who depend on the writes to one file.
@@ -106,8 +119,12 @@ pub struct Risks {
 
 impl Risks {
     pub fn has_heard_from_disk(&self, fs: &Fs) -> bool {
-        let now = now();
-        now < self.heard_at.get() + HEARD_WITHIN && now < fs.cluster().lease_end()
+        self.has_fresh_answer(fs) && now() < fs.cluster().lease_end()
+    }
+
+    /// Any command will do that was sent lately, so a node that keeps the disk busy need not ask.
+    fn has_fresh_answer(&self, fs: &Fs) -> bool {
+        self.heard_at.get().elapsed() < HEARD_WITHIN || fs.cluster().disk().since_served() < HEARD_WITHIN
     }
 }
 
@@ -116,7 +133,7 @@ impl Succession {
     pub(super) async fn hear_from_disk(self: &Rc<Self>, fs: &Rc<Fs>) {
         loop {
             _ = fs.cluster().lease().await;
-            if now() >= self.risks.heard_at.get() + HEARD_WITHIN {
+            if !self.risks.has_fresh_answer(fs) {
                 let heard = self.risks.heard.notified();
                 self.ask_disk(fs);
                 heard.await;
@@ -141,13 +158,32 @@ impl Succession {
         });
     }
 
+    fn add_risk(&self, stake: Stake, scene: Scene) -> Record {
+        let record = self.tables.risks.add(&stake.to_words());
+        if let Some(annex) = self.tables.risks_annex.beside(&self.tables.risks, record) {
+            annex.set(0, scene.inode.0);
+            annex.set(1, scene.known_at.as_nanos());
+        }
+        record
+    }
+
+    pub(super) fn scene_of(&self, risk: Record) -> Scene {
+        let annex = self.tables.risks_annex.beside(&self.tables.risks, risk);
+        let [inode, time] = [0, 1].map(|word| annex.map_or(0, |it| it.get(word)));
+        Scene { inode: NodeId(inode), known_at: Instant::from_nanos(time) }
+    }
+
+    pub(super) fn scene_of_open(&self, descriptor: Descriptor) -> Scene {
+        Scene { inode: descriptor.inode(), known_at: self.times_of(descriptor)[0] }
+    }
+
     /// False if it was entered already, and for as long.
-    fn enter_risk(&self, stake: Stake, file: FileId, what: Unconfirmed) -> bool {
+    fn enter_risk(&self, stake: Stake, scene: Scene, file: FileId, what: Unconfirmed) -> bool {
         let mut is_new = false;
         let mut add = || {
             is_new = true;
             self.risks.entered.notify_one();
-            self.tables.risks.add(&stake.to_words())
+            self.add_risk(stake, scene)
         };
         match what {
             Unconfirmed::Changes(commit) => {
@@ -170,16 +206,14 @@ impl Succession {
         for (_, handle) in may_map.extract_if((inode.0, 0)..=(inode.0, u64::MAX), |_| true) {
             let Some(opener) = self.descriptors.borrow().get(&handle).map(|it| it.opener()) else { continue };
             if let Some(job) = self.jobs.starter_of(opener) {
-                let record = self.tables.risks.add(&Stake::Starter { step: opener.group, job }.to_words());
+                let record = self.add_risk(Stake::Starter { step: opener.group, job }, Scene::now_in(inode));
                 self.risks.on_stores.borrow_mut().insert(handle, record);
             }
         }
     }
 
     pub(super) fn watch_for_stores(&self, descriptor: Descriptor) {
-        if descriptor.can_store() {
-            self.risks.may_map.borrow_mut().insert((descriptor.inode().0, descriptor.handle()));
-        }
+        self.risks.may_map.borrow_mut().insert((descriptor.inode().0, descriptor.handle()));
     }
 
     pub(super) fn forget_stores(&self, descriptor: Descriptor) {
@@ -262,21 +296,29 @@ impl Succession {
     }
 }
 
+/// The file system shows such a request nothing of a directory that is not durable.
+fn is_part_of_walks(opcode: Opcode) -> bool {
+    use Opcode::*;
+    matches!(opcode, Lookup | Getattr | Statx | Getxattr | Access | Opendir)
+}
+
 impl Adapter {
     /// Enters the job of `thread`, if the mount outlives its node. The result takes it out again.
-    pub(in crate::calls) fn stake_job_of(&self, thread: u32) -> Option<impl FnOnce() + use<>> {
+    pub(in crate::calls) fn stake_job_of(&self, thread: u32, inode: NodeId) -> Option<impl FnOnce() + use<>> {
         let succession = self.succession.get()?.clone();
-        let record = succession.tables.risks.add(&Stake::Job(succession.jobs.member(thread)).to_words());
+        let record = succession.add_risk(Stake::Job(succession.jobs.member(thread)), Scene::now_in(inode));
         Some(move || succession.tables.risks.remove(record))
     }
 
     /// Enters one who has closed `inode`, for as long as a neighbour's stores that he may have loaded are not durable.
-    pub(super) fn record_stores_seen(&self, inode: &Inode, opener: Member) {
+    pub(super) fn record_stores_seen(&self, inode: &Inode, descriptor: Descriptor) {
         if !inode.file.is_mapped() || inode.filled.is_empty() {
             return;
         }
         let (this, file) = (self.this.upgrade().expect("it is in use"), inode.file.clone());
-        let record = self.succession().tables.risks.add(&Stake::Job(opener).to_words());
+        let succession = self.succession();
+        let record =
+            succession.add_risk(Stake::Job(descriptor.opener()), succession.scene_of_open(descriptor));
         spawn(async move {
             while this.collect_stores_of(&file, 0).await.is_err()
                 || this.fs.confirm_writes(file.id).await.is_err()
@@ -311,6 +353,7 @@ impl Adapter {
                     succession.clear_confirmed(&self.fs, file);
                     None
                 }
+                _ if file.is_directory() && is_part_of_walks(opcode) => None,
                 _ => self.fs.unconfirmed(file),
             };
             // Such a change may lie in other files too.
@@ -320,13 +363,15 @@ impl Adapter {
                 if is_confirmed {
                     continue;
                 }
-                let enter = |stake| succession.enter_risk(stake, file, what);
+                let enter = |stake| succession.enter_risk(stake, Scene::now_in(inode.id), file, what);
                 match kind {
                     Kind::Fill | Kind::WriteBack => {
                         // They may close it before this is durable.
                         if enter(Stake::Pages(inode.id)) {
-                            for opener in succession.openers_of(inode) {
-                                enter(Stake::Job(opener));
+                            for descriptor in succession.descriptors_of(inode) {
+                                let (opener, scene) =
+                                    (descriptor.opener(), succession.scene_of_open(descriptor));
+                                succession.enter_risk(Stake::Job(opener), scene, file, what);
                                 let starter = succession.jobs.starter_of(opener);
                                 starter.inspect(|job| {
                                     _ = enter(Stake::Starter { step: opener.group, job: *job })

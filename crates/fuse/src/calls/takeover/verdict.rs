@@ -8,15 +8,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use allmend_env::{Instant, now};
 use futures::{StreamExt, stream};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::descriptors::Descriptor;
 use super::resuming::AT_ONCE;
-use super::risks::Stake;
-use super::{Holder, Loss, Member, Succession};
+use super::risks::{Scene, Stake};
+use super::{Holder, Loser, Loss, Member, Succession};
 use crate::calls::Adapter;
 use crate::protocol::abi::NodeId;
+use crate::tables::Record;
 
 pub(super) const LOST_STORES: &str = "may have lost stores to a mapping";
 
@@ -27,7 +29,7 @@ type Open = FxHashMap<NodeId, Vec<Descriptor>>;
 #[derive(Default)]
 pub(super) struct Verdict {
     /// Each with the reason.
-    losers: BTreeMap<(Member, Loss), &'static str>,
+    losers: BTreeMap<(Member, Loss), (&'static str, Scene)>,
     /// By handle, the descriptors whose holders have lost locks or pages.
     spoilt: BTreeMap<u64, Loss>,
     lost_locks: Vec<Descriptor>,
@@ -40,10 +42,17 @@ pub(super) struct Verdict {
 }
 
 impl Verdict {
-    pub fn lose_stake(&mut self, succession: &Succession, stake: Stake) {
-        match stake {
+    /// The later a loser was known, the more of its processes can be told from strangers.
+    fn add(&mut self, loser: (Member, Loss), reason: &'static str, scene: Scene) {
+        let (_, first) = self.losers.entry(loser).or_insert((reason, scene));
+        first.known_at = first.known_at.max(scene.known_at);
+    }
+
+    pub fn lose_stake(&mut self, succession: &Succession, risk: Record) {
+        let scene = succession.scene_of(risk);
+        match Stake::of(risk) {
             Stake::Job(member) => {
-                self.losers.insert((member, Loss::Work), "has made or seen a change that was not durable");
+                self.add((member, Loss::Work), "has made or seen a change that was not durable", scene);
             }
             Stake::Descriptor(handle) => {
                 let descriptor = succession.descriptors.borrow().get(&handle).copied();
@@ -53,22 +62,36 @@ impl Verdict {
             Stake::Pages(inode) => _ = self.tainted.insert(inode),
             Stake::Writes(inode) => _ = self.written.insert(inode.0),
             Stake::Starter { step, job } if succession.jobs.has_ended(step) => {
-                self.losers.insert(job, "has run a step whose mapped pages were not durable");
+                self.add(job, "has run a step whose mapped pages were not durable", scene);
             }
             Stake::Starter { .. } => {}
         }
     }
 
-    pub fn lose_locks(&mut self, descriptor: Descriptor) {
+    pub fn lose_locks(&mut self, succession: &Succession, descriptor: Descriptor) {
         if let Some(locker) = descriptor.locker() {
-            self.losers.insert((locker, Loss::Lock), "has lost an advisory lock");
+            let scene = Scene { inode: descriptor.inode(), known_at: succession.times_of(descriptor)[1] };
+            self.add((locker, Loss::Lock), "has lost an advisory lock", scene);
             self.spoilt.entry(descriptor.handle()).or_insert(Loss::Lock);
             self.lost_locks.push(descriptor);
         }
     }
 
+    /// A file server's process that has locks may be spared, and then only the loss of those stops its client.
+    fn lose_locks_of_losers(&mut self, succession: &Succession, open: &Open) {
+        let losers = BTreeSet::from_iter(self.losers.keys().map(|(member, _)| *member));
+        let theirs = open.values().flatten().filter(|it| it.locker().is_some_and(|it| losers.contains(&it)));
+        theirs.for_each(|it| self.lose_locks(succession, *it));
+    }
+
     /// Disowns `inode`. If there is a `reason`, those who have its `descriptors` are losers.
-    pub fn lose_inode(&mut self, inode: NodeId, descriptors: &[Descriptor], reason: Option<&'static str>) {
+    pub fn lose_inode(
+        &mut self,
+        succession: &Succession,
+        inode: NodeId,
+        descriptors: &[Descriptor],
+        reason: Option<&'static str>,
+    ) {
         self.disowned.insert(inode.0);
         let Some(reason) = reason else { return };
         if reason == LOST_STORES {
@@ -77,21 +100,24 @@ impl Verdict {
         for descriptor in descriptors {
             self.spoilt.insert(descriptor.handle(), Loss::Work);
             // It may have unmapped the file while no node was there.
-            self.losers.insert((descriptor.opener(), Loss::Work), reason);
+            self.add((descriptor.opener(), Loss::Work), reason, succession.scene_of_open(*descriptor));
         }
     }
 
     /// What `holder` has lost with the descriptors that are spoilt. `files` has all descriptors, by `st_ino`.
-    fn loss_of(&self, holder: &Holder, files: &FxHashMap<u64, Vec<Descriptor>>) -> Option<Loss> {
-        let Some(held) = &holder.files else { return self.spoilt.values().max().copied() };
+    fn loss_of(&self, holder: &Holder, files: &FxHashMap<u64, Vec<Descriptor>>) -> Option<(Loss, NodeId)> {
+        let loss = |it: &Descriptor| Some((*self.spoilt.get(&it.handle())?, it.inode()));
+        let Some(held) = &holder.files else {
+            return files.values().flatten().find_map(loss).map(|(_, inode)| (Loss::Unknown, inode));
+        };
         let mut counts = FxHashMap::<u64, usize>::default();
         held.iter().for_each(|it| *counts.entry(it.number).or_default() += 1);
         let loss_in = |(number, count)| {
-            let (all, loss) = (files.get(&number)?, |it: &Descriptor| self.spoilt.get(&it.handle()).copied());
+            let all = files.get(&number)?;
             let own = all.iter().filter(|it| loss(it).is_none() && it.opener().group == holder.member.group);
-            all.iter().filter_map(loss).max().filter(|_| count > own.count())
+            all.iter().filter_map(loss).max_by_key(|it| it.0).filter(|_| count > own.count())
         };
-        counts.into_iter().filter_map(loss_in).max()
+        counts.into_iter().filter_map(loss_in).max_by_key(|it| it.0)
     }
 }
 
@@ -108,15 +134,20 @@ impl Adapter {
             let can_store =
                 self.cache.features.maps_direct_files && open.values().flatten().any(|it| it.can_store());
             let matter = can_store || !(verdict.spoilt.is_empty() && verdict.disowned.is_empty());
+            let known_at = now();
             let holders = if matter { succession.jobs.holders().await? } else { Vec::new() };
-            self.bar_losers(succession, open, &holders, verdict).await?;
+            self.bar_losers(succession, open, (&holders, known_at), verdict).await?;
         }
         if !verdict.lost_writes.is_empty() {
             succession.jobs.note_elders().await?;
         }
         verdict.lost_writes.iter().for_each(|descriptor| descriptor.lose_write());
-        verdict.lost_locks.iter().for_each(|descriptor| descriptor.bar());
+        for descriptor in &verdict.lost_locks {
+            descriptor.bar();
+            self.handle(descriptor.handle()).iter().for_each(|open| open.handle.end_locks());
+        }
         for id in verdict.disowned.iter().copied().map(NodeId) {
+            self.report_stale(succession, id, &open[&id], verdict);
             for descriptor in &open[&id] {
                 self.handles.close(descriptor.handle());
                 if !succession.misleads_client(*descriptor) {
@@ -129,6 +160,34 @@ impl Adapter {
             .has_barred_descriptors
             .set(succession.descriptors.borrow().values().any(|it| it.is_barred()));
         Ok(())
+    }
+
+    /// Names those openers of an `inode` that is disowned who have not been named as losers.
+    fn report_stale(
+        &self,
+        succession: &Succession,
+        inode: NodeId,
+        descriptors: &[Descriptor],
+        verdict: &Verdict,
+    ) {
+        let mut openers = BTreeSet::from_iter(descriptors.iter().map(|it| it.opener()));
+        openers.retain(|it| {
+            [Loss::Lock, Loss::Work].iter().all(|loss| !verdict.losers.contains_key(&(*it, *loss)))
+        });
+        for opener in openers {
+            let reason =
+                self.with_path("has opened a file that has been freed, damaged or spoilt meanwhile", inode);
+            tracing::warn!("{} {reason}, so its calls on that fail", succession.jobs.describe(opener.thread));
+        }
+    }
+
+    /// For the log: a `reason`, and the file of `inode`.
+    pub(super) fn with_path(&self, reason: &str, inode: NodeId) -> String {
+        match self.file_of(inode).map(|file| (file, self.cache.inodes.borrow().path(file))) {
+            Some((_, Some(path))) => format!("{reason} ({:?})", String::from_utf8_lossy(&path)),
+            Some((file, None)) => format!("{reason} (inode {})", file.block().0),
+            None => reason.into(),
+        }
     }
 
     fn number_of(&self, inode: NodeId) -> Option<u64> {
@@ -163,7 +222,7 @@ impl Adapter {
         &self,
         succession: &Succession,
         open: &Open,
-        holders: &[Holder],
+        (holders, known_at): (&[Holder], Instant),
         verdict: &mut Verdict,
     ) -> Result<(), String> {
         let (jobs, mut barred) = (&succession.jobs, BTreeSet::<(Member, Loss)>::new());
@@ -173,22 +232,32 @@ impl Adapter {
         }
         loop {
             let disowned = verdict.disowned.clone();
-            disowned.iter().flat_map(|id| &open[&NodeId(*id)]).for_each(|it| verdict.lose_locks(*it));
+            disowned
+                .iter()
+                .flat_map(|id| &open[&NodeId(*id)])
+                .for_each(|it| verdict.lose_locks(succession, *it));
             for holder in holders {
-                if let Some(loss) = verdict.loss_of(holder, &files) {
-                    verdict
-                        .losers
-                        .entry((holder.member, loss))
-                        .or_insert("has a file whose locks or pages are lost");
+                if let Some((loss, inode)) = verdict.loss_of(holder, &files) {
+                    let reason = match loss {
+                        Loss::Unknown => {
+                            "cannot be looked at, and may have a file whose locks or pages are lost"
+                        }
+                        _ => "has a file whose locks or pages are lost",
+                    };
+                    verdict.add((holder.member, loss), reason, Scene { inode, known_at });
                 }
+            }
+            if succession.precautions.is_exported {
+                verdict.lose_locks_of_losers(succession, open);
             }
             let news = Vec::from_iter(verdict.losers.keys().filter(|it| !barred.contains(*it)).copied());
             if !news.is_empty() {
-                for loser @ (Member { thread, group }, _) in &news {
-                    tracing::warn!("thread {thread} of process group {group} {}", verdict.losers[loser]);
-                }
+                let describe = |key @ &(member, loss): &(Member, Loss)| {
+                    let (reason, Scene { inode, known_at }) = verdict.losers[key];
+                    Loser { member, known_at, loss, reason: self.with_path(reason, inode) }
+                };
                 barred.extend(&news);
-                jobs.bar(news).await?;
+                jobs.end(news.iter().map(describe).collect()).await?;
             }
             let storers = Vec::from_iter(holders.iter().filter(|it| jobs.is_barred(it.member)));
             for (id, descriptors) in open.iter().filter(|_| self.cache.features.maps_direct_files) {

@@ -3,7 +3,6 @@
 //! A look at a process can wait for a call that it has under way, and that call may be waiting for this very takeover. So
 //! each is looked at by itself, and one that does not answer is reported as such.
 
-use std::cell::LazyCell;
 use std::time::Duration;
 
 use allmend_env::timeout;
@@ -13,7 +12,7 @@ use futures::stream::FuturesUnordered;
 
 use crate::callers::procfs::{field, read};
 use crate::callers::syscall::maps;
-use crate::mountpoint::{Connection, MountTable};
+use crate::mountpoint::Connection;
 use crate::rejoin::processes::{Process, number_of, numbers_in};
 use crate::threads::spawn_blocking;
 
@@ -53,15 +52,12 @@ fn files_held(process: u32, connection: Connection) -> Vec<Held> {
     let mut open = Vec::from_iter(numbers_in(format!("/proc/{thread}/fd")).filter_map(open));
     open.sort_by_key(|(file, _)| file.number);
     open.dedup_by(|a, b| a.0.number == b.0.number && are_copies(thread, a.1, b.1));
-    let device_of = |it: Connection| format!("{:02x}:{:02x}", it.major, it.minor);
-    let (own, mounts) = (device_of(connection), LazyCell::new(|| MountTable::of(thread).unwrap_or_default()));
+    let own = format!("{:02x}:{:02x}", connection.major, connection.minor);
     let mapped = |line: &str| {
         let mut words = line.split_ascii_whitespace();
         let (rights, device) = (words.nth(1)?, words.nth(1)?);
         let can_store = rights.ends_with('s');
-        // An overlay shows its own device, with the number that the file has in its layer. That may be ours.
-        let is_overlay = || mounts.iter().any(|it| it.is_overlay() && device_of(it.connection()) == device);
-        (device == own || can_store && rights.contains('w') && is_overlay()).then_some(())?;
+        (device == own).then_some(())?;
         Some(Held { number: words.next()?.parse().ok()?, can_store })
     };
     let mut files = Vec::from_iter(open.into_iter().map(|(file, _)| file));

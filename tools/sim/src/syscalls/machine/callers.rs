@@ -98,20 +98,8 @@ impl Callers for Machine {
 
     // The model leaves out the rest.
 
-    fn serves(&self, _thread: u32, _uid: u32) -> bool {
-        true
-    }
-
     fn program_of(&self, _thread: u32) -> Option<Program> {
         None
-    }
-
-    fn own_ids(&self, _thread: u32) -> Option<(u32, u32)> {
-        None
-    }
-
-    fn keeps_set_id(&self, _thread: u32, _group: Option<u32>) -> bool {
-        false
     }
 
     fn holds_without_namesake(&self, _thread: u32, _ino: u64) -> LocalBoxFuture<'static, bool> {
@@ -169,12 +157,8 @@ impl Callers for Machine {
         Box::pin(async { false })
     }
 
-    fn goes_by_position(&self, _transfer: Transfer) -> LocalBoxFuture<'static, bool> {
-        Box::pin(async { false })
-    }
-
-    fn is_in_queued_try(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
-        Box::pin(async { false })
+    fn goes_by_position(&self, _transfer: Transfer) -> LocalBoxFuture<'static, Option<bool>> {
+        Box::pin(async { Some(false) })
     }
 
     fn asks_to_truncate(&self, _thread: u32, _size: u64) -> LocalBoxFuture<'static, Option<bool>> {
@@ -207,10 +191,6 @@ impl Callers for Machine {
 
     fn open_flags(&self, _thread: u32) -> LocalBoxFuture<'static, Option<libc::c_int>> {
         Box::pin(async { None })
-    }
-
-    fn is_revalidating_overlay(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
-        Box::pin(async { false })
     }
 
     fn buffer_of(

@@ -18,8 +18,9 @@ impl Kernel for Slow {
         Box::pin(pending())
     }
 
-    fn rights_of(&self, _: NodeId, _: bool) -> LocalBoxFuture<'static, Option<Rights>> {
-        unreachable!()
+    fn rights_of(&self, _: NodeId) -> LocalBoxFuture<'static, Option<Rights>> {
+        self.looks.update(|count| count + 1);
+        Box::pin(ready(self.rights.get()))
     }
 
     fn is_own_stat(&self, thread: u32) -> bool {
@@ -51,7 +52,8 @@ impl Kernel for Slow {
     }
 
     fn stat(&self, _: NodeId) -> LocalBoxFuture<'static, u32> {
-        unreachable!()
+        self.rights.set(Some(self.rights_after_stat.get().expect("the scene has a `stat`")));
+        Box::pin(ready(OWN))
     }
 
     fn outlast_write_backs(&self, _: NodeId, _: Range<u64>) -> LocalBoxFuture<'static, bool> {
@@ -66,6 +68,10 @@ impl Kernel for Slow {
     }
 
     fn is_ours(&self, _: u32) -> bool {
+        unreachable!()
+    }
+
+    fn repeater(&self, _: [Vec<Bytes>; 2], _: bool) -> LocalBoxFuture<'static, Option<Walker>> {
         unreachable!()
     }
 
@@ -95,15 +101,13 @@ impl Kernel for Slow {
         Box::pin(async { false })
     }
 
-    fn review(&self, _inodes: Vec<NodeId>) -> LocalBoxFuture<'static, Option<Vec<Option<Rights>>>> {
+    fn review(&self, _inodes: Vec<NodeId>) -> LocalBoxFuture<'static, Option<crate::Review>> {
         Box::pin(async { None })
     }
 
     fn is_cut_off(&self) -> bool {
         false
     }
-
-    fn note_probe(&self, _thread: u32, _ino: u64) {}
 
     fn times_requests_out(&self) -> bool {
         false
@@ -113,8 +117,8 @@ impl Kernel for Slow {
         false
     }
 
-    fn passes_on_syncs(&self) -> bool {
-        true
+    fn habits(&self) -> crate::Habits {
+        crate::Habits::default()
     }
 
     fn learn_generations(&self, _of: Generations) {}
@@ -191,20 +195,8 @@ impl Callers for Slow {
         }))
     }
 
-    fn serves(&self, _thread: u32, _uid: u32) -> bool {
-        true
-    }
-
     fn program_of(&self, _thread: u32) -> Option<Program> {
         None
-    }
-
-    fn own_ids(&self, _thread: u32) -> Option<(u32, u32)> {
-        None
-    }
-
-    fn keeps_set_id(&self, _thread: u32, _group: Option<u32>) -> bool {
-        false
     }
 
     fn holds_without_namesake(&self, _thread: u32, _ino: u64) -> LocalBoxFuture<'static, bool> {
@@ -256,12 +248,8 @@ impl Callers for Slow {
         Box::pin(async { false })
     }
 
-    fn goes_by_position(&self, _transfer: Transfer) -> LocalBoxFuture<'static, bool> {
-        Box::pin(async { false })
-    }
-
-    fn is_in_queued_try(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
-        Box::pin(async { false })
+    fn goes_by_position(&self, _transfer: Transfer) -> LocalBoxFuture<'static, Option<bool>> {
+        Box::pin(async { Some(false) })
     }
 
     fn asks_to_truncate(&self, _thread: u32, _size: u64) -> LocalBoxFuture<'static, Option<bool>> {
@@ -312,10 +300,6 @@ impl Callers for Slow {
         Box::pin(async { false })
     }
 
-    fn is_revalidating_overlay(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
-        Box::pin(async { false })
-    }
-
     fn buffer_of(
         &self,
         _thread: u32,
@@ -356,23 +340,23 @@ impl Callers for Slow {
 }
 
 impl Watchdog for Slow {
-    fn post_gate(&self, dir: NodeId) -> Option<Posted> {
-        self.post_pages(dir, false)
+    fn post_grant(&self, _inode: NodeId) -> Option<Posted> {
+        Some(Box::new(self.grants.clone()))
+    }
+
+    fn post_gate(&self, _dir: NodeId) -> Option<Posted> {
+        Some(Box::new(()))
     }
 
     fn keep_callers(&self, _until: allmend_env::Instant) -> bool {
         true
     }
 
-    fn post_pages(&self, _inode: NodeId, _may_be_dirtied: bool) -> Option<Posted> {
+    fn post_pages(&self, _inode: NodeId, _kind: crate::PageKind) -> Option<Posted> {
         None
     }
 
-    fn post(&self, _inode: NodeId) -> Option<Posted> {
-        None
-    }
-
-    fn post_end(&self, _inode: NodeId, _size: u64) -> Option<Posted> {
+    fn post(&self, _inode: NodeId, _user: Option<crate::User>) -> Option<Posted> {
         None
     }
 

@@ -1,93 +1,53 @@
-//! Refusing a read or write by `io_uring` at a position that the kernel has failed to move.
+//! Refusing a ring's operation at offset -1, which would leave its descriptor's position behind.
 //!
-//! On the kernels of `calls/compat/io_uring/rereads.rs`, an operation at offset -1 leaves the descriptor's position where it was
-//! (`fuse_direct_IO`, `kiocb_done`), and no reply can move it. The next would overwrite the first, or read its bytes again.
-//! On older kernels that holds for a write with `O_DIRECT`.
-//! So a request that goes back into the bytes just transferred fails with `ESPIPE`, if it is seen to be of such an operation.
-//! Not with `EOPNOTSUPP`, after which libuv would make the call without a ring, at the same wrong position.
+//! No request says whether its offset is the position, so the node looks at the caller. One that is seen to be at -1 fails
+//! with `ESPIPE`, unless it appends. The bytes of any other are *in doubt*, unless it is seen to have an offset of its own.
+//! A later transfer that begins among them fails too, unless that is seen to have one. No request tells of an `lseek`, so
+//! it fails after one as well.
 //!
-//! So does a plain `write` into the bytes that such an operation has just transferred, and a plain `read` of those that it
-//! has read. No request tells of an `lseek`, so they fail after one too.
+//! After `EOPNOTSUPP`, libuv would make the call without a ring, at the same wrong position.
 
 use std::cell::Cell;
+use std::ops::Range;
 
 use rustix::io::Errno;
 
+use super::Asked;
 use crate::calls::Adapter;
-use crate::calls::handles::OpenFile;
 use crate::kernel::Transfer;
 
-/// The bytes that the last reads of a descriptor, or its last writes, have transferred one after the other.
+/// From the first to the last of a descriptor's bytes that are in doubt.
 #[derive(Default)]
-pub struct Run {
-    start: Cell<u64>,
-    end: Cell<u64>,
-    /// Whether a ring has transferred them at the position.
-    is_by_position: Cell<bool>,
-    /// Whether the descriptor has ever written where no append would have gone.
-    has_sought: Cell<bool>,
+pub(super) struct Doubt {
+    bytes: Cell<Option<(u64, u64)>>,
+    has_warned: Cell<bool>,
 }
 
-impl Run {
-    pub fn note(&self, offset: u64, length: u64, by: By) {
-        let is_new = self.end.replace(offset + length) != offset;
-        if is_new {
-            self.start.set(offset);
-        }
-        self.is_by_position.update(|was| by == By::Position || was && !is_new && by == By::Ring);
+impl Doubt {
+    pub fn exists(&self) -> bool {
+        self.bytes.get().is_some()
     }
 
-    /// Notes a write, which `may_append` if the kernel has had its `offset` as a size. Says whether the descriptor is saving
-    /// the file: it writes on from the start, or has sought.
-    pub fn is_saving(&self, offset: u64, may_append: bool) -> bool {
-        let is_from_start = self.start.get() == 0;
-        self.has_sought.update(|has| has || !may_append || is_from_start && offset < self.end.get());
-        self.has_sought.get() || offset == 0 || is_from_start && offset == self.end.get()
+    pub fn add(&self, Range { start, end }: Range<u64>) {
+        self.bytes.update(|old| Some(old.map_or((start, end), |old| (old.0.min(start), old.1.max(end)))));
     }
-
-    fn has_left_position_at(&self, offset: u64) -> bool {
-        self.is_by_position.get() && self.contains(offset)
-    }
-
-    fn contains(&self, offset: u64) -> bool {
-        (self.start.get()..self.end.get()).contains(&offset)
-    }
-}
-
-/// How a request has come about.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum By {
-    PlainCall,
-    /// Perhaps by a ring, whose operation may have begun with an earlier request.
-    Ring,
-    /// It begins a ring's operation at the descriptor's position.
-    Position,
 }
 
 impl Adapter {
-    /// For a request of `thread`, which `may_be_by_ring` in a way that moves no position.
-    pub(in crate::calls) async fn refuse_if_by_position(
-        &self,
-        open: &OpenFile,
-        (thread, may_be_by_ring): (u32, bool),
-        (offset, size): (u64, u32),
-        is_write: bool,
-    ) -> Result<By, Errno> {
-        let (file, cut_at_pages) = (open.file().id, self.cache.features.cuts_writes_at_pages);
-        let run = if is_write { &open.rereads.written } else { &open.rereads.read };
-        let is_after_ring =
-            run.has_left_position_at(offset) || open.rereads.read.has_left_position_at(offset);
-        let goes_back = is_after_ring || may_be_by_ring && run.contains(offset);
-        // Of the reads that go forward, only a descriptor's first is looked at.
-        let is_watched = may_be_by_ring && (is_write || run.end.get() == 0);
-        let (ino, length) = (file.block().0, size as usize);
-        let transfer = Transfer { thread, ino, offset, length, is_write, is_after_ring, cut_at_pages };
-        if !((goes_back || is_watched) && self.cache.kernel.goes_by_position(transfer).await) {
-            return Ok(if may_be_by_ring { By::Ring } else { By::PlainCall });
-        } else if !goes_back {
-            return Ok(By::Position);
+    /// Returns whether what is `asked` may be a ring's transfer at the position.
+    pub(super) async fn refuse_lost_position(&self, asked: Asked<'_>) -> Result<bool, Errno> {
+        let Asked { open, thread, is_write, .. } = asked;
+        let (file, doubt, offset) = (open.file().id, &open.ring.doubt, asked.transfer.offset);
+        let is_append = is_write && asked.has(libc::O_APPEND);
+        let is_in_doubt =
+            !is_append && doubt.bytes.get().is_some_and(|(start, end)| (start..end).contains(&offset));
+        let transfer = Transfer { thread, ino: file.block().0, offset, is_write, is_append, is_in_doubt };
+        match self.cache.kernel.goes_by_position(transfer).await {
+            Some(false) => return Ok(false),
+            None if !is_in_doubt => return Ok(true),
+            _ => {}
         }
-        if !open.rereads.has_warned.replace(true) {
+        if !doubt.has_warned.replace(true) {
             tracing::warn!(
                 "io_uring must give offsets for inode {file}, since this kernel moves no position for it"
             );

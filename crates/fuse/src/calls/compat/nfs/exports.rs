@@ -98,7 +98,6 @@ impl Adapter {
             false => attr,
         };
         let attributes = self.cache.tell_found(&inode, &attr, thread).await;
-        self.cache.note_found(&inode, thread);
         Ok(Reply::Entry(inode.entry(attributes)))
     }
 

@@ -1,0 +1,186 @@
+//! A successor looks up whether a change of a file was made, whatever others have done since. `owners/resumed.rs` has the names.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use allmend_env::Task;
+use allmend_env::sim::Fault;
+use allmend_format::record::Ends;
+use allmend_fs::{Allocate, Error, FileId, Fs, Intent, Interrupt, Result, SetAttr, WriteAt};
+
+use crate::rig::*;
+
+const BEFORE_COMMIT: &str = "journal.commit.before_write";
+const AFTER_COMMIT: &str = "journal.commit.after_write";
+
+/// A call that one node after another may take up, as far as its notes go.
+#[derive(Default)]
+pub struct Call(Rc<RefCell<Option<Vec<u8>>>>);
+
+impl Call {
+    pub fn make(&self, node: &Node, work: impl AsyncFnOnce(&Fs) -> Result<()> + 'static) -> Task<Result<()>> {
+        let (kept, inherited) = (self.0.clone(), self.0.borrow().clone());
+        node.run(async move |fs| {
+            let call = async {
+                let intent = Intent::keep(move |notes| _ = kept.replace(Some(notes.into())));
+                if let Some(notes) = inherited {
+                    fs.resume(&intent, &notes).await?;
+                }
+                work(fs).await
+            };
+            Interrupt::default().scope(call).await
+        })
+    }
+
+    /// Kills `node` when the call has come to `step`.
+    pub async fn die_at(
+        &self,
+        rig: &Rig,
+        node: &Node,
+        step: &'static str,
+        work: impl AsyncFnOnce(&Fs) -> Result<()> + 'static,
+    ) {
+        let trap = Trap::set_for(node, step, Fault::Kill);
+        self.make(node, work);
+        trap.sprung().await;
+        rig.kill(node);
+    }
+}
+
+async fn write(fs: &Fs, file: FileId, at: WriteAt, data: &[u8]) -> Result<()> {
+    let (handle, _) = fs.open(file).await?;
+    fs.write(&handle, at, data).await?;
+    fs.flush(&handle).await
+}
+
+/// Two nodes and a file with these `contents`, which the first holds and has nothing left to commit for.
+async fn file_with(rig: &Rig, contents: Vec<u8>) -> (Node, Node, FileId) {
+    let (victim, other) = (rig.mount().await, rig.mount().await);
+    let file = victim.run(async move |fs| put(fs, fs.root(), "file", &contents).await.unwrap()).await;
+    allmend_env::sleep(std::time::Duration::from_secs(10)).await;
+    (victim, other, file)
+}
+
+async fn text(node: &Node, file: FileId) -> String {
+    let bytes = node.run(async move |fs| contents(fs, file).await).await;
+    String::from_utf8(bytes).unwrap().replace(['.', '\0'], "")
+}
+
+#[test]
+fn an_append_to_a_shared_log_is_made_once() {
+    for bytes in [10, 10_000] {
+        for (step, log) in [(BEFORE_COMMIT, "theirs ours "), (AFTER_COMMIT, "ours theirs ")] {
+            on_volume(256 * MIB, async |rig| {
+                let ((victim, other, file), call) =
+                    (file_with(rig, vec![b'.'; bytes]).await, Call::default());
+                let append = async move |fs: &Fs| write(fs, file, WriteAt::End, b"ours ").await;
+                call.die_at(rig, &victim, step, append).await;
+                other.run(async move |fs| write(fs, file, WriteAt::End, b"theirs ").await.unwrap()).await;
+                call.make(&rig.mount().await, append).await.unwrap();
+                assert_eq!(text(&other, file).await, log, "{bytes} bytes, {step}");
+            });
+        }
+    }
+}
+
+#[test]
+fn also_if_one_successor_after_another_dies_in_it() {
+    for last in [BEFORE_COMMIT, AFTER_COMMIT] {
+        on_volume(256 * MIB, async |rig| {
+            let ((victim, other, file), call) = (file_with(rig, Vec::new()).await, Call::default());
+            let append = async move |fs: &Fs| write(fs, file, WriteAt::End, b"ours ").await;
+            call.die_at(rig, &victim, BEFORE_COMMIT, append).await;
+            for step in [BEFORE_COMMIT, last, "fs.flush.before_commit"] {
+                let successor = rig.mount().await;
+                other.run(async move |fs| write(fs, file, WriteAt::End, b"x").await.unwrap()).await;
+                allmend_env::sleep(std::time::Duration::from_secs(10)).await;
+                call.die_at(rig, &successor, step, append).await;
+            }
+            call.make(&rig.mount().await, append).await.unwrap();
+            assert_eq!(text(&other, file).await, if last == AFTER_COMMIT { "xxours x" } else { "xxxours " });
+        });
+    }
+}
+
+#[test]
+fn a_receipt_outlasts_many_tenants_of_its_slot_and_is_never_taken_for_absent() {
+    for step in [BEFORE_COMMIT, AFTER_COMMIT] {
+        for deaths in [Ends::KEPT - 1, Ends::KEPT] {
+            on_volume_with_slots(1, 2, 256 * MIB, async |rig| {
+                let ((victim, other, file), call) = (file_with(rig, Vec::new()).await, Call::default());
+                let append = async move |fs: &Fs| write(fs, file, WriteAt::End, b"ours").await;
+                call.die_at(rig, &victim, step, append).await;
+                for tenant in 0..2 * deaths {
+                    let node = rig.mount().await;
+                    node.run(async move |fs| put(fs, fs.root(), &tenant.to_string(), b"x").await.unwrap())
+                        .await;
+                    if tenant % 2 == 0 { rig.unmount(&node).await } else { rig.kill(&node) }
+                }
+                let outcome = call.make(&rig.mount().await, append).await;
+                let is_kept = deaths < Ends::KEPT;
+                assert!(
+                    if is_kept { outcome.is_ok() } else { matches!(outcome, Err(Error::InDoubt)) },
+                    "{outcome:?}"
+                );
+                assert_eq!(
+                    text(&other, file).await,
+                    if is_kept || step == AFTER_COMMIT { "ours" } else { "" }
+                );
+            });
+        }
+    }
+}
+
+#[test]
+fn a_truncate_or_a_hole_that_was_made_does_not_undo_a_later_write() {
+    let change = async |fs: &Fs, file, kind| {
+        let (handle, _) = fs.open(file).await?;
+        match kind {
+            0 => _ = fs.setattr(file, SetAttr { size: Some(1), ..SetAttr::default() }).await?,
+            1 => _ = fs.setattr(file, SetAttr { size: Some(9000), ..SetAttr::default() }).await?,
+            _ => fs.allocate(&handle, Allocate::Punch, 4096, 4 * 4096).await?,
+        }
+        fs.commit_all().await
+    };
+    for kind in 0..3 {
+        for (step, left) in [(BEFORE_COMMIT, ""), (AFTER_COMMIT, "later")] {
+            on_volume(256 * MIB, async |rig| {
+                let ((victim, other, file), call) = (file_with(rig, vec![b'.'; 8192]).await, Call::default());
+                call.die_at(rig, &victim, step, async move |fs| change(fs, file, kind).await).await;
+                other
+                    .run(async move |fs| write(fs, file, WriteAt::Offset(10_000), b"later").await.unwrap())
+                    .await;
+                call.make(&rig.mount().await, async move |fs| change(fs, file, kind).await).await.unwrap();
+                assert_eq!(text(&other, file).await, left, "kind {kind} at {step}");
+            });
+        }
+    }
+}
+
+#[test]
+fn an_overwrite_that_may_have_shown_is_finished_unless_that_would_undo_a_later_one() {
+    const SENT: &str = "fs.write_back.before_map";
+    // The step, where another node then writes, and what the file holds in the end. Its own place is 0.
+    let cases = [
+        (BEFORE_COMMIT, Some(0), Ok("ours")),
+        ("fs.write_back.before_data", None, Ok("ours")),
+        (SENT, None, Ok("ours")),
+        (SENT, Some(100), Ok("ourslate")),
+        (SENT, Some(0), Err("late")),
+    ];
+    for (step, place, expected) in cases {
+        on_volume(256 * MIB, async |rig| {
+            let ((victim, other, file), call) = (file_with(rig, vec![b'.'; 8192]).await, Call::default());
+            let overwrite = async move |fs: &Fs| write(fs, file, WriteAt::Offset(0), b"ours").await;
+            call.die_at(rig, &victim, step, overwrite).await;
+            if let Some(place) = place {
+                other
+                    .run(async move |fs| write(fs, file, WriteAt::Offset(place), b"late").await.unwrap())
+                    .await;
+            }
+            let (outcome, found) = (call.make(&rig.mount().await, overwrite).await, text(&other, file).await);
+            assert!(matches!(outcome, Ok(()) | Err(Error::InDoubt)), "{outcome:?}");
+            assert_eq!(outcome.map(|()| &*found).or(Err(&*found)), expected, "{step}, {place:?}");
+        });
+    }
+}

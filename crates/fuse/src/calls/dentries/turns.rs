@@ -1,0 +1,393 @@
+//! One rename of a directory or an open file at a time, in the whole cluster.
+//!
+//! Such a rename keeps its kernel's locks until the other kernels have followed (`moves`, `repeats`), and they need theirs for that. Two at
+//! once would wait for each other. So a rename takes the [`Turn`] before it changes anything.
+//!
+//! 1. Whoever waits for the turn gives up if the one who has it may be waiting for him. He is sent back, and so lets go of his locks.
+//! 2. He waits again at the first request of his second try, which is a check that comes before any lock. From then on the turn is
+//!    *reserved* for him, until his call ends. The same goes for a rename that is sent back for another reason, since the kernel
+//!    makes no third try.
+//! 3. A rename can turn out to have needed the turn when it has been made, as when a successor finishes it. It waits for that too then, and if it has to give up it says `EIO`.
+//! 4. Nobody waits for the turn or keeps it for a caller that has been killed, or on a node that is leaving.
+//! 5. A hand-over lets the reservation end first, and makes no new one. Second tries wait for the successor, which the tables tell of them.
+//!
+//! A second try that fails in the kernel ends without a request. So a reservation also ends after a lookup whose answer fails the rename,
+//! or when its thread has long been quiet and no slow call can be the reason. That is a guess. A wrong one costs time, or the rename says `ESTALE` and has changed nothing.
+
+use std::cell::{Cell, RefCell};
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{Instant, failpoint, now, pause_for, reached, sleep, spawn, timeout};
+use allmend_fs::{Rename, Turn};
+use rustc_hash::FxHashMap;
+use rustix::io::Errno;
+
+use crate::cache::inodes::Name;
+use crate::calls::dentries::sightings::make_room;
+use crate::calls::{Adapter, Answer, errno};
+use crate::protocol::abi::{NodeId, Opcode};
+use crate::protocol::reply::Reply;
+use crate::protocol::request::Request;
+
+/// For how long a caller may be in the way: in a first try, in what seems to be a second without the turn, if to give up may well
+/// fail his call, and if he surely has no lock.
+const BRIEFLY: Duration = Duration::from_millis(5);
+const UNSURE: Duration = Duration::from_millis(250);
+const RELUCTANTLY: Duration = Duration::from_secs(5);
+const PATIENTLY: Duration = Duration::from_secs(30);
+
+/// A first try holds up other calls of its node, so it waits no longer in any case.
+const FIRST_TRY_MAX: Duration = Duration::from_millis(200);
+
+/// For so long the directories on the way of a call that is sent back have no timeouts, so that its second try begins with a check.
+const CHECKED_FOR: Duration = Duration::from_secs(2);
+
+/// For how long a thread keeps its reservation without a request: as a rule, after a lookup that has found nothing under what may be
+/// either name, and after one that has failed its rename.
+const QUIET_MAX: Duration = Duration::from_secs(1);
+const QUIET_IF_ABSENT: Duration = Duration::from_millis(100);
+const QUIET_IF_FAILED: Duration = Duration::from_millis(10);
+
+/// No reservation outlasts these.
+const RESERVED_MAX: Duration = Duration::from_secs(60);
+const REQUESTS_MAX: u32 = 512;
+const POLL: Duration = Duration::from_millis(2);
+
+/// How often a wait for the turn looks whether it is still wanted.
+const WANTED_POLL: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub struct Turns {
+    /// The threads whose next request begins a second try.
+    sent_back: RefCell<FxHashMap<u32, SentBack>>,
+    reserved: RefCell<Option<Rc<Reservation>>>,
+    /// The moves of other nodes that wait for this one to follow.
+    pub awaited: Cell<usize>,
+    /// Whether rule 5 is in force.
+    is_paused: Cell<bool>,
+}
+
+/// The new name that a rename has asked for, and how.
+type Goal = (Name, Rename);
+
+/// The old name of a rename, and its goal if that is known.
+type Aim = (Name, Option<Goal>);
+
+/// When a thread was sent back, what it was to rename, and whether that may be a directory.
+type SentBack = (Instant, Option<Aim>, bool);
+
+struct Reservation {
+    thread: u32,
+    aim: Option<Aim>,
+    turn: Cell<Option<Turn>>,
+    /// How many requests of the thread have come since, and how many of those have been answered.
+    requests: Cell<u32>,
+    answers: Cell<u32>,
+    /// How long the thread may be quiet after the last of those.
+    quiet_max: Cell<Duration>,
+    /// The most that this can be.
+    quiet_limit: Duration,
+}
+
+impl Reservation {
+    /// How long the thread may be quiet after this `answer` to its lookup of `name`.
+    fn quiet_after(&self, name: &Name, answer: &Answer) -> Duration {
+        let is_absent = match answer {
+            Ok(Reply::Entry(entry)) => entry.inode().0 == 0,
+            answer => matches!(answer, Err(Errno::NOENT)),
+        };
+        let Some((source, Some((target, how)))) = &self.aim else {
+            return if is_absent { QUIET_IF_ABSENT } else { QUIET_MAX };
+        };
+        match is_absent {
+            false if name == target && *how == Rename::NoReplace && answer.is_ok() => QUIET_IF_FAILED,
+            false => QUIET_MAX,
+            true if name == target => QUIET_MAX,
+            // The second walk may have led to another directory.
+            true if name != source && name.1 == target.1 => QUIET_IF_ABSENT,
+            true => QUIET_IF_FAILED,
+        }
+    }
+}
+
+impl Turns {
+    /// Whether the requests of `thread` must go through [`Adapter::in_second_try`].
+    pub fn concern(&self, thread: u32) -> bool {
+        self.reserved_for(thread).is_some() || self.sent_back.borrow().contains_key(&thread)
+    }
+
+    fn reserved_for(&self, thread: u32) -> Option<Rc<Reservation>> {
+        self.reserved.borrow().clone().filter(|it| it.thread == thread)
+    }
+
+    /// Ends the reservation of `thread`, if it has one.
+    fn claim(&self, thread: u32) -> Option<Turn> {
+        self.reserved.borrow_mut().take_if(|it| it.thread == thread)?.turn.take()
+    }
+
+    /// Ends the reservation, for a node that will answer its thread no more.
+    pub fn end_reservation(&self) {
+        self.reserved.take().inspect(|it| drop(it.turn.take()));
+    }
+
+    /// Rule 5. It waits for the reservation only for so long, since that may be waiting for a slow call.
+    pub async fn pause(&self) {
+        self.is_paused.set(true);
+        let began = now();
+        while self.reserved.borrow().is_some() && began.elapsed() < QUIET_MAX {
+            sleep(POLL).await;
+        }
+    }
+
+    /// For a hand-over that is called off.
+    pub fn resume(&self) {
+        self.is_paused.set(false);
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.is_paused.get()
+    }
+
+    /// The threads that are in a second try, or are about to begin one.
+    pub fn threads(&self) -> Vec<u32> {
+        let sent_back = self.sent_back.borrow();
+        let recent = sent_back.iter().filter(|(_, (since, ..))| since.elapsed() < RESERVED_MAX);
+        recent.map(|(thread, _)| *thread).chain(self.reserved.borrow().as_ref().map(|it| it.thread)).collect()
+    }
+
+    /// For one of those of an earlier node.
+    pub fn inherit(&self, thread: u32) {
+        self.sent_back.borrow_mut().insert(thread, (now(), None, true));
+    }
+}
+
+impl Adapter {
+    /// Rule 1, for a `RENAME` between these `names`.
+    pub(in crate::calls) async fn turn_for(
+        &self,
+        names: [&Name; 2],
+        how: Rename,
+        request: &Request,
+    ) -> Result<Turn, Errno> {
+        let wait = |patience| self.turn_unless(patience, || self.is_past_turns(request));
+        let turn = match self.turns.claim(request.header.thread) {
+            Some(turn) => Some(turn),
+            None if self.retries.is_retrying(request) => wait(UNSURE).await?,
+            None => timeout(FIRST_TRY_MAX, wait(BRIEFLY)).await.unwrap_or(Ok(None))?,
+        };
+        turn.ok_or_else(|| {
+            if self.is_past_turns(request) {
+                return if self.is_serving() { Errno::INTR } else { Errno::NOTCONN };
+            }
+            // Or this answer could be taken to mean that the directory has gone.
+            self.retries.end(request.header.thread);
+            if how == Rename::Replace { self.second_try(names, request) } else { Errno::STALE }
+        })
+    }
+
+    /// Rule 4.
+    fn is_past_turns(&self, request: &Request) -> bool {
+        !self.is_serving() || self.interrupts.is_unwanted(request)
+    }
+
+    /// [`Adapter::turn_unless_in_the_way`], which also gives up once the wait `is_over`.
+    async fn turn_unless(
+        &self,
+        patience: Duration,
+        is_over: impl Fn() -> bool,
+    ) -> Result<Option<Turn>, Errno> {
+        let over = async {
+            while !is_over() {
+                sleep(WANTED_POLL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            turn = self.turn_unless_in_the_way(patience) => turn,
+            () = over => Ok(None),
+        }
+    }
+
+    /// Waits for the turn, unless whoever has it waits for this kernel during all of some `patience`.
+    async fn turn_unless_in_the_way(&self, patience: Duration) -> Result<Option<Turn>, Errno> {
+        let (mut taking, mut was_clear) = (pin!(self.fs.turn_to_move()), now());
+        while was_clear.elapsed() <= patience {
+            if let Ok(turn) = timeout(patience / 5, &mut taking).await {
+                return turn.map(Some).map_err(errno);
+            }
+            if self.turns.awaited.get() == 0 && self.turns.reserved.borrow().is_none() {
+                was_clear = now();
+            }
+        }
+        reached("a rename gave way to the one that had the turn");
+        Ok(None)
+    }
+
+    /// Rule 2, for a rename that is being sent back, and that has come by way of `dir`.
+    pub(in crate::calls) fn expect_second_try(
+        &self,
+        request: &Request,
+        dir: NodeId,
+        aim: Option<Aim>,
+        is_directory: bool,
+    ) {
+        let thread = request.header.thread;
+        if thread == 0 || self.interrupts.is_abandoned(request) {
+            return;
+        }
+        make_room(&mut self.turns.sent_back.borrow_mut(), |(since, ..)| *since);
+        self.turns.sent_back.borrow_mut().insert(thread, (now(), aim, is_directory));
+        self.note_second_tries();
+        for dir in self.way_up(dir) {
+            dir.attributes.no_timeout_until.update(|until| until.max(now() + CHECKED_FOR));
+            self.cache.try_expire(&dir);
+        }
+    }
+
+    /// Has `request` answered, once its thread has the turn.
+    pub(in crate::calls) async fn in_second_try(&self, opcode: Opcode, request: &mut Request) -> Answer {
+        use Opcode::{Getattr, Getxattr, Lookup, Read, Readlink, Rename, Rename2, Write};
+        let (thread, is_on_its_way) =
+            (request.header.thread, matches!(opcode, Getattr | Getxattr | Lookup | Readlink));
+        // The thread does not wait for a read-ahead or a write-back.
+        if matches!(opcode, Read | Write) {
+            return self.carry_out_now(opcode, request).await;
+        }
+        let sent_back = self.turns.sent_back.borrow().get(&thread).cloned();
+        if let Some(sent_back) = sent_back
+            && is_on_its_way
+            && self.turns.reserved_for(thread).is_none()
+        {
+            failpoint("fuse.turn.second_try").await;
+            let patience = if opcode == Getattr { PATIENTLY } else { RELUCTANTLY };
+            self.wait_and_reserve(request, sent_back, patience).await;
+        }
+        self.turns.sent_back.borrow_mut().remove(&thread);
+        let reservation = self.turns.reserved_for(thread);
+        reservation.iter().for_each(|it| it.requests.update(|count| count + 1));
+        if !is_on_its_way && !matches!(opcode, Rename | Rename2) {
+            self.turns.claim(thread);
+        }
+        let name =
+            request.clone().take_name().ok().filter(|_| opcode == Lookup).map(|it| (request.inode(), it));
+        let answer = self.carry_out_now(opcode, request).await;
+        if let Some(reservation) = reservation {
+            reservation.answers.update(|count| count + 1);
+            let quiet = name.map_or(QUIET_MAX, |name| reservation.quiet_after(&name, &answer));
+            // A caller that is answered soon after a signal is not known to have been killed.
+            let limit = if self.interrupts.was_signalled(request) { QUIET_IF_ABSENT } else { QUIET_MAX };
+            reservation.quiet_max.set(quiet.min(limit).min(reservation.quiet_limit));
+        }
+        if !is_on_its_way || self.is_past_turns(request) {
+            self.turns.claim(thread);
+        }
+        self.note_second_tries();
+        answer
+    }
+
+    /// Rule 2, for the first `request` of a second try.
+    async fn wait_and_reserve(
+        &self,
+        request: &Request,
+        (_, aim, was_directory): SentBack,
+        patience: Duration,
+    ) {
+        let source = aim.as_ref().map(|(source, _)| source.clone());
+        // Whoever has lost a race for a name fails in the kernel, and keeps the turn until he has been quiet. So he does not
+        // queue for a file. But the name may come back, and then he needs it.
+        let has_lost = async || match source.as_ref().and_then(|it| self.file_of(it.0).zip(Some(&it.1))) {
+            Some((dir, name)) => self.fs.resolve(dir, name).await.is_ok_and(|(found, _)| found.is_none()),
+            None => false,
+        };
+        if !was_directory && has_lost().await {
+            return;
+        }
+        let is_over = || self.is_past_turns(request) || self.turns.is_paused();
+        loop {
+            if let Ok(Some(turn)) = self.turn_unless(patience, is_over).await {
+                let quiet_limit = if has_lost().await { QUIET_IF_ABSENT } else { QUIET_MAX };
+                if !is_over() {
+                    return self.reserve(request.header.thread, aim, turn, quiet_limit);
+                }
+            }
+            if self.is_past_turns(request)
+                || !self.turns.is_paused()
+                || !self.sit_out_hand_over(request).await
+            {
+                return;
+            }
+        }
+    }
+
+    fn reserve(&self, thread: u32, aim: Option<Aim>, turn: Turn, quiet_limit: Duration) {
+        reached("the turn was reserved for a second try");
+        let (requests, answers) = Default::default();
+        let reservation = Rc::new(Reservation {
+            thread,
+            aim,
+            turn: Some(turn).into(),
+            requests,
+            answers,
+            quiet_max: quiet_limit.into(),
+            quiet_limit,
+        });
+        self.turns.reserved.replace(Some(reservation.clone()));
+        let this = self.this.upgrade().expect("it is in use");
+        spawn(async move {
+            failpoint("fuse.turn.reserved").await;
+            pause_for(RESERVED_MAX, this.outlast_call(&reservation)).await;
+            this.turns.reserved.borrow_mut().take_if(|it| Rc::ptr_eq(it, &reservation));
+            if reservation.turn.take().is_some() && !this.turns.concern(thread) {
+                this.retries.end(thread);
+                this.note_second_tries();
+            }
+        });
+    }
+
+    /// Returns once `reservation` has been claimed, or its thread has been quiet for too long.
+    async fn outlast_call(&self, reservation: &Rc<Reservation>) {
+        let Reservation { thread, requests, answers, quiet_max, .. } = &**reservation;
+        let is_open = || self.turns.reserved_for(*thread).is_some_and(|it| Rc::ptr_eq(&it, reservation));
+        while is_open() && answers.get() <= REQUESTS_MAX {
+            let before = answers.get();
+            let news = async {
+                sleep(POLL).await;
+                while is_open() && requests.get() == before {
+                    sleep(POLL).await;
+                }
+            };
+            let quiet = async {
+                sleep(quiet_max.get()).await;
+                // It may be waiting in the kernel for one of them.
+                if quiet_max.get() > QUIET_IF_FAILED && self.interrupts.outlast_lock_holders().await {
+                    sleep(quiet_max.get()).await;
+                }
+                self.cache.hear_backlog().await;
+            };
+            tokio::select! {
+                biased;
+                () = news => {}
+                () = quiet => if requests.get() == before { return },
+            }
+        }
+    }
+
+    /// Rule 3. Waits for a rename's `announcement`, and is false if it has to give that up.
+    pub(in crate::calls) async fn announce_out_of_turn(&self, announcement: impl Future) -> bool {
+        let mut announcement = pin!(announcement);
+        if timeout(FIRST_TRY_MAX, &mut announcement).await.is_ok() {
+            return true;
+        }
+        reached("a rename turned out to have needed the turn");
+        let turn = tokio::select! {
+            biased;
+            _ = &mut announcement => return true,
+            turn = self.turn_unless_in_the_way(RELUCTANTLY) => turn,
+        };
+        let Ok(Some(_turn)) = turn else { return false };
+        announcement.await;
+        true
+    }
+}

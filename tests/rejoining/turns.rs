@@ -1,0 +1,129 @@
+//! The turn of renames holds up no leave and no upgrade, and is not kept for a job that has been killed.
+
+use std::fs::{self, File};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::thread;
+
+use rustix::process::kill_process;
+
+use super::rig::{Job, Rig, mounts, node_of};
+use crate::common::{Node, Signal, wait_until};
+
+const SECOND_TRY: &str = "fuse.turn.second_try";
+
+/// Has a job on node 0 move `old/second` while node 1 has the turn. That keeps it until `meanwhile` returns,
+/// which begins when the job's second try does.
+fn behind_the_turn(rig: &Rig, meanwhile: impl FnOnce(&Job)) -> Job {
+    rig.shell("cd 2; mkdir -p old/first new; [[ -e old/second ]] || mkdir old/second");
+    rig.set_failpoints(&format!("{SECOND_TRY} sleep:1"));
+    rig.node(1).set_failpoints("fuse.rename.made hold");
+    let job = rig.job("pause(); attempt('rename', lambda: os.rename('old/second', 'old/moved'))");
+    thread::scope(|scope| {
+        scope.spawn(|| fs::rename(rig.path(1, "old/first"), rig.path(1, "new/first")).unwrap());
+        let outcome = catch_unwind(AssertUnwindSafe(|| {
+            rig.node(1).wait_for_failpoint("fuse.rename.made");
+            job.go("half");
+            rig.node(0).wait_for_failpoint(SECOND_TRY);
+            meanwhile(&job);
+        }));
+        rig.node(1).set_failpoints("");
+        outcome.unwrap_or_else(|panic| resume_unwind(panic));
+    });
+    job
+}
+
+/// Leaves node 0 with a reservation that no timer ends. Its second try has found the source gone, and so has sent no `RENAME`.
+fn leave_reservation(rig: &Rig) {
+    rig.shell("cd 2; mkdir -p old/dir new");
+    let (node, _dir) = (rig.node(0), File::open(rig.path(0, "old/dir")).unwrap());
+    node.set_failpoints("fuse.rename.begin hold");
+    let job = rig.start_job(0, "attempt('rename', lambda: os.rename('old/dir', 'new/mine'))");
+    node.wait_for_failpoint("fuse.rename.begin");
+    thread::scope(|scope| {
+        scope.spawn(|| fs::rename(rig.path(1, "old/dir"), rig.path(1, "new/dir")).unwrap());
+        wait_until("the winner to wait", || node.counter("/fuse/moves_awaited") > 0);
+        node.set_failpoints("fuse.turn.reserved hold");
+    });
+    job.expect(&["rename: ENOENT"]);
+    node.wait_for_failpoint("fuse.turn.reserved");
+}
+
+#[test]
+fn a_killed_second_try_stops_waiting_for_the_turn() {
+    let rig = Rig::new(&[]);
+    behind_the_turn(&rig, |job| {
+        job.kill();
+        wait_until("its call to end", || rig.node(0).counter("/fuse/unanswered") == 0);
+    });
+    assert_eq!(rig.shell("ls 1/old"), "second\n");
+    rig.finish();
+}
+
+#[test]
+fn a_second_try_that_waits_for_the_turn_does_not_keep_its_node_from_leaving() {
+    let rig = Rig::new(&[]);
+    behind_the_turn(&rig, |_| rig.node(0).leave()).expect(&["rename: ENOTCONN"]);
+    assert_eq!(rig.shell("ls 1/old"), "second\n");
+    rig.finish();
+}
+
+/// The name may come back before its lookup.
+#[test]
+fn a_second_try_that_has_lost_its_file_while_it_waited_gets_the_turn() {
+    let rig = Rig::new(&[]);
+    rig.shell("cd 2; mkdir old; touch old/second");
+    let open = File::open(rig.path(2, "old/second")).unwrap();
+    let job = behind_the_turn(&rig, |_| {
+        rig.node(0).wait_for_log("the turn to rename a directory or an open file has waited");
+        rig.set_failpoints("fuse.turn.reserved sleep:1");
+        fs::remove_file(rig.path(2, "old/second")).unwrap();
+    });
+    job.expect(&["rename: ENOENT"]);
+    rig.node(0).wait_for_failpoint("fuse.turn.reserved");
+    drop(open);
+    rig.finish();
+}
+
+#[test]
+fn a_node_leaves_though_it_has_reserved_the_turn() {
+    let rig = Rig::new(&[]);
+    leave_reservation(&rig);
+    rig.node(0).leave();
+    rig.shell("cd 1; mv new/dir old/dir");
+    rig.finish();
+}
+
+#[test]
+fn a_node_hands_over_though_it_has_reserved_the_turn() {
+    let rig = Rig::new(&[]);
+    leave_reservation(&rig);
+    let old = rig.node(0);
+    rig.upgrade();
+    assert!(!old.log().contains("slow to leave"), "{}", old.log());
+    rig.shell("cd 1; mv new/dir old/dir");
+    rig.finish();
+}
+
+/// A successor that took it for a first try would send it back, and the job would hear that.
+fn expect_second_try_to_outlive(end_node: impl FnOnce(&Node)) {
+    let rig = Rig::new(&[]);
+    let job = behind_the_turn(&rig, |job| {
+        end_node(&rig.node(0));
+        wait_until("the successor", || mounts(&rig.node(0)) == 2);
+        let tries = || rig.node(0).log().matches(&format!("failpoint {SECOND_TRY}\n")).count();
+        wait_until("the successor to take it up", || tries() > 1 || job.exit_status().is_some());
+    });
+    job.expect(&["rename: None"]);
+    assert_eq!(rig.shell("ls 1/old"), "moved\n");
+    rig.finish();
+}
+
+#[test]
+fn a_second_try_that_waits_for_the_turn_outlives_an_upgrade() {
+    expect_second_try_to_outlive(|mount| mount.signal(Signal::HUP));
+}
+
+#[test]
+fn a_second_try_that_waits_for_the_turn_outlives_its_node() {
+    expect_second_try_to_outlive(|mount| kill_process(node_of(mount), Signal::KILL).unwrap());
+}
