@@ -14,8 +14,6 @@ use crate::connect::{DiskArgs, reach_all};
 use crate::process::{QuitSignals, complain, say};
 
 const EXAMPLES: &str = "\
-If the disk is the first LUN of a volume, each LUN is tried.
-
 It changes no data. Its trials reset the LUN and fill its table of registrations for a moment, so they are not made
 while a volume is mounted. The exit status is 0 only if all were made, from two addresses, and nothing failed.
 

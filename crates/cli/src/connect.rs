@@ -33,7 +33,7 @@ pub struct DiskArgs {
     #[arg(long, value_name = "ID", env = "ALLMEND_VOLUME", value_parser = parse_volume)]
     pub volume: Option<VolumeId>,
     /// A file with the CHAP secret, as USER:SECRET. If it has a second such line, the disk must prove itself
-    /// with that one (mutual CHAP). If there is a FILE.N, that is for the volume's LUN N.
+    /// with that one (mutual CHAP).
     // It keeps users who can reach the disk from reading it or fencing nodes; its cost was not measured. Off, since
     // the secret must be set on the array too. Turn it on for every SAN. See `journal/decisions/who-may-log-in.md`.
     #[arg(long, value_name = "FILE", env = "ALLMEND_CHAP_FILE")]

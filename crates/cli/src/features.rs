@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use crate::connect::DiskArgs;
 use crate::grow::as_only_node;
 use crate::process::say;
+use crate::unfinished;
 
 /// Show a volume's features, or turn on those that it was made without
 #[derive(clap::Args)]
@@ -52,8 +53,8 @@ fn parse(text: &str) -> Result<Choice, String> {
     let one = |name: &str| match name.trim().eq_ignore_ascii_case("all") {
         true => Ok(Feature::ALL.to_vec()),
         false => match name.parse()? {
-            Feature::Snapshots if !allmend_env::HAS_FAULTS => {
-                Err("snapshots are unfinished, and only for tests".to_owned())
+            Feature::Snapshots if let Err(refusal) = unfinished::expect_test_build(unfinished::SNAPSHOTS) => {
+                Err(refusal.to_string())
             }
             feature => Ok(feature.prerequisite().into_iter().chain([feature]).collect()),
         },

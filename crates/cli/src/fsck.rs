@@ -56,7 +56,7 @@ pub struct Args {
     // It makes such a volume usable; there is nothing to measure. Off, since what was written in between is lost, and files
     // may have wrong bytes that only --data finds. Turn it on if no snapshot of all LUNs is left. See
     // `journal/decisions/several-luns.md`.
-    #[arg(long, requires = "repair")]
+    #[arg(long, requires = "repair", hide = true)]
     mixed_luns: bool,
     /// Print the report as JSON.
     #[arg(long)]

@@ -13,7 +13,7 @@ use crate::size;
 
 /// Give a volume the rest of a disk that has been enlarged, or more slots
 ///
-/// Enlarge the disk, or any of its LUNs, on the SAN first; new slots need that too, for their journals. The volume may be
+/// Enlarge the disk on the SAN first; new slots need that too, for their journals. The volume may be
 /// mounted and in use. A crash does no harm, and running this again finishes the work.
 ///
 /// A volume can grow to 16 times its first size, and to the number of slots that `mkfs` has printed.
@@ -79,8 +79,6 @@ pub fn report(before: &Superblock, after: &Superblock) {
         say!("That is all the space that it can have. For more, copy the files to a new volume.");
     } else if before.open_groups == after.open_groups {
         let step = size::show(u64::from(after.group_blocks) * BLOCK_BYTES as u64);
-        say!(
-            "Its space grows in steps of {step}. For more, enlarge a LUN and run `allmend grow`, or run `allmend lun add`."
-        );
+        say!("Its space grows in steps of {step}. For more, enlarge the disk and run `allmend grow`.");
     }
 }

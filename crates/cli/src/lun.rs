@@ -13,8 +13,8 @@ use crate::connect::DiskArgs;
 use crate::grow::as_only_node;
 use crate::mkfs::Overwriting;
 use crate::process::{print, say};
-use crate::size;
 use crate::status::table;
+use crate::{size, unfinished};
 
 /// List the LUNs of a volume, add one, or move one to another array
 ///
@@ -97,6 +97,7 @@ enum Action {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
+    unfinished::expect_test_build(unfinished::SEVERAL_LUNS)?;
     allmend_env::block_on(async {
         match args.action {
             Action::List { disk, json } => return list(&disk, json).await,

@@ -33,6 +33,7 @@ mod status;
 mod top;
 mod torture;
 mod trash;
+mod unfinished;
 mod up;
 
 use std::process::ExitCode;
@@ -69,6 +70,7 @@ struct Cli {
     command: Command,
 }
 
+// The hidden ones are `unfinished`.
 #[derive(Subcommand)]
 enum Command {
     Bench(bench::Args),
@@ -81,6 +83,7 @@ enum Command {
     Fsck(fsck::Args),
     Grow(grow::Args),
     Inspect(inspect::Args),
+    #[command(hide = true)]
     Lun(lun::Args),
     Manual(manual::Args),
     Measure(Box<measure::Args>),
@@ -88,7 +91,6 @@ enum Command {
     Mount(mount::Args),
     Quota(quota::Args),
     Scrub(scrub::Args),
-    // Until users can turn the feature on.
     #[command(hide = true)]
     Snapshot(snapshot::Args),
     Status(status::Args),

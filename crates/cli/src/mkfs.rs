@@ -8,12 +8,11 @@ use anyhow::{Context, Result};
 
 use crate::connect::DiskArgs;
 use crate::process::say;
-use crate::size;
+use crate::{size, unfinished};
 
 const EXAMPLES: &str = "\
 Examples:
   allmend mkfs iscsi://127.0.0.1:3260
-  allmend mkfs iscsi://san1:3260 iscsi://san2:3260 iscsi://san3:3260
   allmend mkfs iscsi://san1:3260/iqn.2026-01.com.example:farm/0 --slots 256 --chap-file /etc/allmend/chap";
 
 /// Make a volume on a shared disk. Its top directory belongs to whoever runs this.
@@ -23,7 +22,7 @@ pub struct Args {
     #[command(flatten)]
     disk: DiskArgs,
     /// Further LUNs, to stripe the volume over. Other commands name only the first. See `allmend lun`.
-    #[arg(value_name = "URL")]
+    #[arg(value_name = "URL", hide = true)]
     further: Vec<Url>,
     /// How many nodes can mount it at once, up to 2048. `allmend grow` can add more. [default: to suit the disk]
     #[arg(long, value_name = "N")]
@@ -51,6 +50,10 @@ pub struct Overwriting {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
+    if !args.further.is_empty() {
+        unfinished::expect_test_build(unfinished::SEVERAL_LUNS)
+            .context("give one URL, with its portals as HOST:PORT,HOST:PORT")?;
+    }
     let url = &args.disk.url;
     let plan = Plan { slots: args.slots, journal_bytes: args.journal_size };
     let Overwriting { force, assume_dead } = args.overwriting;

@@ -23,7 +23,7 @@ const RECOVERIES_SHOWN: usize = 10;
 ///
 /// PATHS counts the paths on which the node is registered with the disk.
 ///
-/// With --json the output is one object: volume, capacity, view, reserved, keys, registrations, paths, luns, exclusive,
+/// With --json the output is one object: volume, capacity, view, reserved, keys, registrations, paths, exclusive,
 /// exclusive_is_silent, and slots, a list with slot, state, generation, name, address, protocols, key, paths, recoverer, recoveries and
 /// last_recovery for every slot.
 #[derive(clap::Args)]
@@ -47,7 +47,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if args.json {
         let mut object = json!(status);
         object["capacity"] = json!(capacity);
-        object["luns"] = json!(luns);
+        if luns.len() > 1 {
+            object["luns"] = json!(luns);
+        }
         print(format_args!("{object:#}"))?;
     } else {
         print(describe(&status, capacity, &luns).join("\n"))?;

@@ -69,7 +69,7 @@ pub struct Options {
     /// Take a snapshot before each fault and another during it, and read the first afterwards on every node
     // Off, since the usual run is of a volume without snapshots. Turn it on after a change of transactions, of
     // write-backs or of the sweep. See `journal/decisions/snapshots.md`.
-    #[arg(long, conflicts_with = "rejoin")]
+    #[arg(long, hide = true, conflicts_with = "rejoin")]
     pub snapshots: bool,
     /// Add clients that check times, former owners, capabilities, sendfile, flock, long names and files that
     /// have no name
@@ -126,7 +126,7 @@ pub struct Options {
     /// fault `held-write` is added, and the last LUN is added under load by `add-lun`
     // Off, to keep a plain run short. Turn it on after a change of `crates/luns` or of fencing, and before a release. See
     // `journal/decisions/several-luns.md`.
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=8))]
+    #[arg(long, hide = true, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=8))]
     pub luns: u16,
     /// How the disk behaves between faults, as for `allmend disk serve --preset`
     #[arg(long, default_value = "nasty")]
