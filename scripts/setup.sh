@@ -86,22 +86,26 @@ need_ganesha() {
 
 # need_kernel 6.1|6.12|newest: unpacks that kernel of Debian's, and busybox, into $target/tools/kernels/NAME.
 need_kernel() {
-    local suites="bookworm bookworm-security" package=linux-image-amd64 dir=$target/tools/kernels/$1
+    local suites="bookworm bookworm-security" package=linux-image-amd64 dir=$target/tools/kernels/$1 pinned=
     case $1 in
-    6.1) ;;
-    6.12) package=linux-image-6.12-amd64 ;;
+    6.1) pinned=linux-image-6.1.0-61-amd64 ;;
+    6.12) pinned=linux-image-6.12.124+deb12-amd64 package=linux-image-6.12-amd64 ;;
     newest) suites+=" trixie-backports" package+=/trixie-backports ;;
     *) echo "The kernel is 6.1, 6.12 or newest, not '$1'." >&2 && exit 2 ;;
     esac
     need_packages qemu-system-x86 kmod debian-archive-keyring xz-utils
-    [[ -d $dir ]] || from_suites "$suites" unpack_kernel "$dir" "$package"
+    [[ -d $dir ]] || from_suites "$suites" unpack_kernel "$dir" "$package" "$pinned"
 }
 
+# unpack_kernel DIR SERIES [PINNED]: Debian drops old kernels, so the series' newest stands in for one that is gone.
 unpack_kernel() {
-    local image parts
-    echo "Unpacking $2"
+    local image=$3 parts
     apt_get update
-    image=$(apt-cache "${apt_options[@]}" depends "$2" | awk '/Depends: linux-image-[0-9]/ { print $2 }')
+    if [[ ! $image ]] || ! apt-cache "${apt_options[@]}" pkgnames "$image" | grep -xF "$image" >/dev/null; then
+        [[ ! $image ]] || echo "Debian no longer has $image. Pin another in scripts/setup.sh." >&2
+        image=$(apt-cache "${apt_options[@]}" depends "$2" | awk '/Depends: linux-image-[0-9]/ { print $2 }')
+    fi
+    echo "Unpacking $image"
     # From Linux 6.19 on, the image's package only depends on those that have the files.
     mapfile -t parts < <(apt-cache "${apt_options[@]}" depends "$image" | awk '/Depends: linux-[a-z]+-[0-9]/ { print $2 }')
     unpack_packages "$1" "$image" "${parts[@]}" busybox-static
