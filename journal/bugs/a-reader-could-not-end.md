@@ -25,3 +25,5 @@ While a mount with `--rejoin` changes hands, every close waits for the successor
 ## Test
 
 `a_job_that_has_only_read_ends_while_its_node_has_no_lease`, in `tests/recovery/killing.rs`. It lets the lease end first, and checks that a writer and the holder of a lock still wait.
+
+`so_it_can_if_that_job_ends_after_its_nodes_lease` is the test that had failed, with the lease over first. A tester (a model) found this cause independently: at `13624fb9` the old test failed 23 of 53 times on starved cores.
