@@ -67,7 +67,7 @@ pub enum Problem {
     GroupCount,
     /// The file that records the quotas is missing, or makes no sense.
     QuotaFile,
-    /// An inode names a quota that does not exist, or not that of its tree.
+    /// An inode names a quota that does not exist, or not that of its tree; or a quota's record misplaces it.
     QuotaLabel,
     /// A quota's counters are not what its files own.
     QuotaCount,

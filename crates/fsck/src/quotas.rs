@@ -26,6 +26,8 @@ pub(crate) struct Quotas {
     pub pages: Vec<Vec<BlockAddr>>,
     /// The files that are to get another label.
     proper_labels: BTreeMap<FileId, Option<QuotaId>>,
+    /// The quotas that lie in another than their records say.
+    proper_outers: BTreeMap<QuotaId, Option<QuotaId>>,
 }
 
 impl Quotas {
@@ -57,6 +59,7 @@ impl Quotas {
         }
         quotas.check_labels(census);
         quotas.compare_labels(census, namespace);
+        quotas.compare_nesting(census, namespace);
         quotas.check_counters(volume, census).await?;
         Ok(quotas)
     }
@@ -72,6 +75,12 @@ impl Quotas {
             .into();
         inode.inner_quota = inode.inner_quota.get().filter(|id| self.has_top(*id, file)).into();
         inode.set_quota_file(inode.quota_file().and(self.file));
+    }
+
+    /// What is to replace an item of `file` that is no part of its contents, if that is the record of a misplaced quota.
+    pub fn mended_record(&self, file: FileId, key: u64, value: &[u8]) -> Option<Vec<u8>> {
+        let quota = Quota::decode(value).ok().filter(|_| self.file == Some(file) && is_record(key))?;
+        Some(Quota { outer: *self.proper_outers.get(&quota.id)?, ..quota }.encode())
     }
 
     /// Every page as it should be. The first slot has the totals.
@@ -114,9 +123,31 @@ impl Quotas {
     /// Whether a directory can have `label` only from its parent. That is not so during a walk, nor for what one has missed
     /// of a quota that was going.
     pub fn must_be_handed_down(&self, label: Option<QuotaId>) -> bool {
-        let is_at_rest = |quota: &Quota| matches!(quota.state, QuotaState::Active | QuotaState::Retired);
         label.is_none_or(|id| self.records.get(&id).is_some_and(|it| it.state == QuotaState::Active))
-            && self.records.values().all(is_at_rest)
+            && self.are_at_rest()
+    }
+
+    fn are_at_rest(&self) -> bool {
+        self.records.values().all(|quota| matches!(quota.state, QuotaState::Active | QuotaState::Retired))
+    }
+
+    /// A node finds the limits and the trash around a quota by its record, so that must name the quota which its top is charged
+    /// to. It may lag during a walk, and while the top is in the trash.
+    fn compare_nesting(&mut self, census: &mut Census, namespace: &Namespace) {
+        let Some(quota_file) = census.quota_file.filter(|_| self.are_at_rest()) else { return };
+        for &Quota { id, top, outer, .. } in self.records.values() {
+            if let Some(number) = census.find(top)
+                && (number == FileNumber::ROOT || namespace.holder(number).is_some())
+                && census[number].inner_quota == Some(id)
+                && census[number].quota != outer
+                && !self.proper_labels.contains_key(&top)
+            {
+                let detail = format_args!("the record of its quota {id} does not name the quota around it");
+                census.findings.note(Problem::QuotaLabel, top, detail);
+                census.flawed.insert(quota_file);
+                self.proper_outers.insert(id, census[number].quota.filter(|label| self.is_counted(*label)));
+            }
+        }
     }
 
     /// Finds the subtrees that lack the label of their tree. A file is judged only with its directory, since it may have had
@@ -192,6 +223,11 @@ impl Quotas {
     }
 }
 
+/// Whether the quota file has a record at `key`, and not an attribute's name or a mapping.
+fn is_record(key: u64) -> bool {
+    !CONTENT.contains(&key) && !key.is_multiple_of(XATTR_PLACE_KEYS)
+}
+
 /// Collects the quota file's blocks, as far as they follow each other from its start, and its records.
 struct QuotaFileItems<'a> {
     superblock: &'a Superblock,
@@ -202,7 +238,7 @@ struct QuotaFileItems<'a> {
 impl Visitor for QuotaFileItems<'_> {
     fn item(&mut self, key: u64, value: &[u8]) {
         if !CONTENT.contains(&key) {
-            self.records.extend((!key.is_multiple_of(XATTR_PLACE_KEYS)).then(|| Quota::decode(value)));
+            self.records.extend(is_record(key).then(|| Quota::decode(value)));
         } else if let Ok(Mapping { index, extent, written: true, .. }) =
             Mapping::decode(key, value, self.superblock)
             && index == self.blocks.len() as u64

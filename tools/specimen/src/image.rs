@@ -6,6 +6,7 @@ use std::sync::LazyLock;
 use allmend_disk::simulated::SimDisk;
 use allmend_env::sim::{Host, Sim};
 use allmend_format::{BLOCK_BYTES, BlockAddr, Plan, Slot, Superblock};
+use allmend_fs::{Fs, Result};
 
 use crate::populate::{leave_work_undone, populate};
 use crate::{DISK_BYTES, Tree, blank_disk, connect, mount, read_tree};
@@ -24,26 +25,33 @@ pub struct Image {
 impl Image {
     /// The volume after a clean unmount.
     pub fn unmounted() -> &'static Self {
-        static IMAGE: LazyLock<Image> = LazyLock::new(|| Sim::new(1).block_on(Image::make(false)));
+        static IMAGE: LazyLock<Image> =
+            LazyLock::new(|| Sim::new(1).block_on(Image::make(3, populate, false)));
         &IMAGE
     }
 
     /// The volume after its only node has died, with records in its journal, space in its pool and an
     /// orphan.
     pub fn crashed() -> &'static Self {
-        static IMAGE: LazyLock<Image> = LazyLock::new(|| Sim::new(1).block_on(Image::make(true)));
+        static IMAGE: LazyLock<Image> =
+            LazyLock::new(|| Sim::new(1).block_on(Image::make(3, populate, true)));
         &IMAGE
     }
 
-    async fn make(crash: bool) -> Self {
+    /// A volume of so many `slots` that `fill` has written, after a clean unmount.
+    pub fn of(slots: u16, fill: impl AsyncFnOnce(&Fs) -> Result<()> + 'static) -> &'static Self {
+        Box::leak(Sim::new(1).block_on(Self::make(slots, fill, false)).into())
+    }
+
+    async fn make(slots: u16, fill: impl AsyncFnOnce(&Fs) -> Result<()> + 'static, crash: bool) -> Self {
         let (disk, node) = (blank_disk(), Host::new("maker", [10, 9, 0, 2].into()));
-        let plan = Plan { slots: Some(3), journal_bytes: Some(4 << 20) };
+        let plan = Plan { slots: Some(slots), journal_bytes: Some(4 << 20) };
         let superblock = allmend_fs::mkfs(&connect(&disk).await, plan, false).await.expect("mkfs works");
         let work = {
             let disk = disk.clone();
             async move {
                 let fs = mount(&disk).await.expect("a new volume mounts");
-                populate(&fs).await.expect("the volume has room");
+                fill(&fs).await.expect("the volume has room");
                 let tree = read_tree(&fs).await;
                 fs.unmount().await.expect("it unmounts");
                 if !crash {

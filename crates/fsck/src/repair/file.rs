@@ -139,7 +139,11 @@ impl<'a> Draft<'a> {
             Item::Sums(sums) => self.sums.push(sums),
             // A new tree has no mixes, so none can outlive a block that the repair takes away.
             Item::Bytes(key, _) if MIXES.contains(&key) => {}
-            Item::Bytes(key, value) => drop(self.items.insert(key, value.to_vec())),
+            Item::Bytes(key, value) => {
+                let mended = self.survey.quotas.mended_record(self.survey.census[self.number].id, key, value);
+                self.changed |= mended.is_some();
+                self.items.insert(key, mended.unwrap_or_else(|| value.to_vec()));
+            }
             Item::Record(to, key, value)
                 if self.stays_a_bin() && self.suits_reference(to.file, to.is_bin) =>
             {

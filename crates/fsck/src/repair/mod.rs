@@ -6,13 +6,14 @@
 //! 1. New tree nodes and copies of data go to blocks that no file has, and a thin disk maps all else that the round
 //!    will write (see `storage`).
 //! 2. Ledgers and groups are rewritten to cover all files' blocks, both old and new.
-//! 3. Inodes are overwritten, which switches each file to its new tree at one stroke.
+//! 3. Inodes are overwritten, which switches each file to its new tree at one stroke, or deletes it (see `orphans`).
 //!
 //! The blocks of the old trees are then leaks, which the next round frees.
 
 mod allocator;
 mod file;
 mod lost_found;
+mod orphans;
 mod space;
 mod storage;
 mod writer;
@@ -23,6 +24,7 @@ use allmend_device::Error as DiskError;
 use allmend_format::{Block, Extent};
 use allocator::Allocator;
 use file::NewEntry;
+use orphans::Orphans;
 pub(crate) use storage::take_from_journals;
 use writer::{Scratch, Writer};
 pub(crate) use writer::{restore_torn, write_homes};
@@ -35,8 +37,9 @@ use crate::{Error, Options, Result, Stage};
 /// The most inodes that one round holds in memory.
 const FILES_PER_ROUND_MAX: usize = 100_000;
 
-/// The longest chain is five rounds: a new root, `lost+found`, names in it, their counts, the leaks.
-const ROUNDS_MAX: usize = 10;
+/// The longest chain is seven rounds: a new root, `lost+found`, names in it, their counts and labels, those of the
+/// directories, the quotas' records, the leaks.
+const ROUNDS_MAX: usize = 14;
 
 /// How a repair has ended.
 pub(crate) enum Ending {
@@ -119,10 +122,11 @@ async fn prepare(
     volume.unreadable.check()?;
     storage::map_scratch(volume, scratch).await?;
     let mut rehearsal = Writer::rehearsing(volume);
-    space::write_ledgers(volume, survey, &mut rehearsal).await?;
+    let orphans = Orphans::of(&volume.superblock, survey);
+    space::write_ledgers(volume, survey, &orphans.listed, &mut rehearsal).await?;
     space::write_groups(volume, &allocator.taken(), &mut rehearsal).await?;
-    for inode in &inodes {
-        rehearsal.write(inode).await?;
+    for inode in inodes.iter().cloned().chain(orphans.tombstones(&volume.superblock)) {
+        rehearsal.write(&inode).await?;
     }
     rehearsal.barrier().await?;
     Ok(inodes)
@@ -137,13 +141,15 @@ async fn overwrite(
     scratch: Scratch,
 ) -> Result<()> {
     let mut writer = Writer::new(volume, scratch);
-    space::write_ledgers(volume, survey, &mut writer).await?;
+    let orphans = Orphans::of(&volume.superblock, survey);
+    space::write_ledgers(volume, survey, &orphans.listed, &mut writer).await?;
     writer.barrier().await?;
     space::write_groups(volume, taken, &mut writer).await?;
     writer.barrier().await?;
     allmend_env::failpoint("fsck.repair.before_inodes").await;
-    for inode in inodes {
-        writer.write(inode).await?;
+    let tombstones = orphans.tombstones(&volume.superblock).filter(|_| scratch != Scratch::Unused);
+    for inode in inodes.iter().cloned().chain(tombstones) {
+        writer.write(&inode).await?;
     }
     writer.finish().await
 }

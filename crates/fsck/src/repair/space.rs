@@ -5,30 +5,23 @@
 use std::collections::BTreeMap;
 
 use allmend_format::ledger::{Cell, Entry, PAGE_CELLS};
-use allmend_format::{Block, BlockAddr, BlockKind, Extent, Slot, Superblock};
+use allmend_format::{Block, BlockAddr, BlockKind, Extent, FileId, Slot, Superblock};
 
 use super::writer::Writer;
 use crate::Result;
 use crate::bitmaps::{Group, for_each_group};
-use crate::census::FileNumber;
 use crate::claims::{Claim, Claimant, within};
 use crate::survey::Survey;
 use crate::volume::{Fetched, Volume};
 
-/// Gives the first slot the totals, those of the quotas too, and deals the orphans out evenly. Each slot keeps its retired blocks.
-pub(super) async fn write_ledgers(volume: &Volume, survey: &Survey, writer: &mut Writer<'_>) -> Result<()> {
+/// Gives the first slot the totals, those of the quotas too, and deals the `orphans` out evenly. Each slot keeps its retired blocks.
+pub(super) async fn write_ledgers(
+    volume: &Volume,
+    survey: &Survey,
+    orphans: &[FileId],
+    writer: &mut Writer<'_>,
+) -> Result<()> {
     let superblock = &volume.superblock;
-    let orphans: Vec<_> = (survey.census.existing())
-        .filter(|(number, file, _)| {
-            let unlinked = file.links == 0
-                && survey.namespace.links(*number) == 0
-                && !file.is_held_by_trash()
-                && !survey.census.history.holds(*number);
-            *number != FileNumber::ROOT
-                && (unlinked || file.trimming || file.has_unfinished_hole || file.has_notes)
-        })
-        .map(|(_, file, _)| file.id)
-        .collect();
     let mut shares = orphans.chunks(orphans.len().div_ceil(superblock.slots.into()).max(1));
     let retired = retired_blocks(&survey.census.claims);
     let heads = volume.fetch(superblock.all_slots().map(|slot| superblock.ledger_page(slot, 0))).await?;

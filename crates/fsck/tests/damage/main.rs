@@ -1,5 +1,6 @@
 //! Each kind of damage is planted, found, and mended without harm to anything else.
 
+mod afterwards;
 mod files;
 mod interruptions;
 mod names;
