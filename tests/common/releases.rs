@@ -6,7 +6,7 @@ use std::path::PathBuf;
 pub const OLDEST: &str = "c7713e51";
 
 /// The last that speaks protocol 12.
-pub const PREVIOUS: &str = "e0fb3075";
+pub const PREVIOUS: &str = "13624fb9";
 
 /// The program of this `commit`. Without it, the test is noted as skipped.
 pub fn release(commit: &str) -> Option<PathBuf> {

@@ -3,6 +3,7 @@
 //! **A job is a process group, and all that its processes start.** `killing` ends one, once `identity` has shown that its ids
 //! are still its own. `list` bars whatever is left. `holders` finds who has which files. `mappers` is for after `umount -f`.
 
+mod earlier;
 mod holders;
 mod identity;
 mod killing;
@@ -52,7 +53,11 @@ struct State {
 impl Barred {
     pub fn from_tables(tables: Rc<Tables>, connection: Connection, is_exported: bool) -> io::Result<Self> {
         let note = tables.note(Note::Barred);
-        let list = if note.is_empty() { List::default() } else { serde_json::from_slice(&note)? };
+        let mut list = List::default();
+        if !note.is_empty() {
+            list = serde_json::from_slice(&note)?;
+            earlier::add_from(&note, &mut list)?;
+        }
         let state = Rc::new(State {
             tables,
             connection,
