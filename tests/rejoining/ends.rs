@@ -172,6 +172,39 @@ fn append_during_an_upgrade(is_slow: bool) {
     rig.finish();
 }
 
+/// Node 1 appends to a file during the upgrade of node 0, whose read of it must go on unless the upgrade is slow.
+pub fn grow_during_an_upgrade(rig: &Rig, meanwhile: impl FnOnce()) {
+    rig.put("growing", "old");
+    let reader = rig.job("fd = os.open('growing', os.O_RDONLY); pause(); say('at call'); attempt('read', lambda: os.read(fd, 3))");
+    let append = "fd = os.open('growing', os.O_WRONLY | os.O_APPEND); pause(); os.write(fd, b'more')";
+    let appender = rig.start_job(1, append);
+    appender.wait_for_log("at half");
+    let began = Instant::now();
+    during_an_upgrade(rig, || {
+        appender.go("half");
+        wait_until("the append", || std::fs::metadata(rig.path(2, "growing")).unwrap().len() == 7);
+        reader.go_until_asleep_in(GATE);
+        meanwhile();
+    });
+    let was_prompt = began.elapsed() < Duration::from_millis(4500);
+    appender.expect(&[]);
+    reader.wait();
+    reader.expect(&[if !was_prompt && reader.log().contains("EPERM") {
+        "read: EPERM"
+    } else {
+        "read: b'old'"
+    }]);
+    rig.finish();
+}
+
+#[test]
+fn a_read_goes_on_after_an_upgrade_during_which_its_file_has_grown_and_a_bystander_has_left() {
+    let rig = Rig::new(&[]);
+    // The last two become the trustees, which could not leave.
+    [3, 4].into_iter().for_each(|node| _ = rig.mount(node));
+    grow_during_an_upgrade(&rig, || rig.node(2).leave());
+}
+
 /// Its call has ended, and another node has been shown its size.
 #[test]
 fn a_copy_finds_no_old_end_in_an_upgrade_though_the_extender_is_killed() {

@@ -168,3 +168,58 @@ os.write(fd, b'two'); os.close(fd); say(get(f'../{(NODE + 1) % 3}/log{NODE}') ==
     jobs.iter().flatten().chain(&bystanders).for_each(|job| job.expect(&["True"]));
     rig.finish();
 }
+
+/// The old node dies with a store of the step `render`, and is upgraded before that step ends with 0.
+#[test]
+fn a_script_whose_step_has_lost_work_under_the_previous_release_cannot_publish_after_the_reload() {
+    let Some(rig) = farm_of(PREVIOUS) else { return };
+    rig.shell("head -c 4096 /dev/zero > 0/frame.part");
+    let script = job_on(
+        &rig,
+        0,
+        "def render():
+    os.setpgid(0, 0); pages = mmap.mmap(os.open('frame.part', os.O_RDWR), 0); pages[:6] = b'pixels'; pause()
+ending(child(render)); attempt('publish', lambda: os.rename('frame.part', 'frame'))",
+    );
+    kill(&rig, 0);
+    reload(&rig, 0);
+    script.expect(&["publish: EIO"]);
+    rig.finish();
+}
+
+/// One step stays in the script's group, and one has a session of its own. Neither has a parent or has made a call.
+#[test]
+fn nor_can_the_orphans_of_a_script_that_has_lost_its_lock_overwrite_anything() {
+    let Some(rig) = farm_of(PREVIOUS) else { return };
+    rig.put("result", "first");
+    let script = job_on(
+        &rig,
+        0,
+        "def step(name, leave):
+    leave(); pause(name); attempt(name, lambda: put('result', b'stale'))
+fd = os.open('lock', os.O_RDWR | os.O_CREAT); fcntl.flock(fd, fcntl.LOCK_EX); pause()
+child(lambda: step('near', lambda: 0)); child(lambda: step('far', os.setsid)); pause('end'); os._exit(0)",
+    );
+    kill(&rig, 0);
+    rig.shell("flock 1/lock sh -c 'printf later > 1/result'");
+    script.go("half");
+    ["at near", "at far"].into_iter().for_each(|line| _ = script.wait_for_log(line));
+    script.go("end");
+    script.wait();
+    reload(&rig, 0);
+    for name in ["near", "far"] {
+        script.go(name);
+        wait_until("its attempt", || script.log().contains(&format!("{name}: ")));
+    }
+    assert_eq!(rig.get("result"), "later");
+    rig.finish();
+}
+
+/// The old node has left no name, so no other can say who has died since it went.
+#[test]
+fn a_read_that_waits_for_the_reload_of_the_last_old_node_goes_on_though_its_file_grows() {
+    let Some(rig) = farm_of(PREVIOUS) else { return };
+    [1, 2].into_iter().for_each(|node| reload(&rig, node));
+    install(&rig, 0, env!("CARGO_BIN_EXE_allmend").as_ref());
+    super::ends::grow_during_an_upgrade(&rig, || {});
+}

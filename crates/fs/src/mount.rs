@@ -231,6 +231,7 @@ impl Fs {
     pub async fn unmount(&self) -> Result<()> {
         let unmount = async {
             self.outlast_trusts().await;
+            self.outlast_tellings().await;
             self.all_unmapped().await;
             Box::pin(self.file_fresh_notes()).await;
             self.turns.begin_leaving();

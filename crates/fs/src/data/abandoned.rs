@@ -1,13 +1,14 @@
 //! Telling a successor which extenders have not waited for it.
 //!
 //! A trust or a tail's pin keeps an extender waiting until a mount's next node has raised the size. That proves nothing if the
-//! caller has been killed, or if its node has gone. So each node remembers both for a while, and the successor asks them all.
+//! caller has been killed, or if its node has died. So each node remembers both for a while, and the successor asks them all.
+//! One that leaves takes nothing with it that matters, since it first [outlasts](Fs::outlast_tellings) the waits of its killed callers.
 
 use std::cell::RefCell;
 use std::time::Duration;
 
 use allmend_cluster::View;
-use allmend_env::{Instant, now, timeout};
+use allmend_env::{Instant, now, sleep, timeout};
 use allmend_format::{FileId, NodeId};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -40,7 +41,7 @@ enum End {
 
 #[derive(Serialize, Deserialize)]
 struct Testimony {
-    /// Whether a node of another mount has gone since the asker's last. `None` if it has not seen that one go.
+    /// Whether a node of another mount has died since the asker's last. `None` if it has not seen that one go.
     has_lost_another: Option<bool>,
     files: Vec<FileId>,
 }
@@ -75,31 +76,42 @@ impl Abandoned {
             !(predecessors.contains(it) || it.slot == last.slot && it.generation < last.generation)
         };
         Some(ends.iter().filter(|(node, ..)| is_another(node)).any(|(_, at, end, _)| match end {
-            End::Silent => false,
+            End::Silent | End::Left => false,
             End::Dead => *at >= since || was_catching_up,
-            End::Left => *at >= since,
         }))
     }
 }
 
 impl Fs {
     /// The files whose extenders may have ended without waiting for this node, which follows these `predecessors`.
-    /// `None` if that may be any. A node of an older release cannot say, and is believed as it was then.
+    /// `None` if that may be any. A node of an older release cannot say, and is believed as it was then. So is a predecessor of
+    /// such a release, which has not left its name.
     pub async fn files_abandoned(&self, predecessors: &[NodeId]) -> Option<Vec<FileId>> {
-        let predecessors = predecessors.to_vec();
+        let hear_all = async {
+            loop {
+                // The others know whether one that has gone meanwhile has left or died.
+                match self.testimonies(predecessors.to_vec()).await {
+                    Err(NoAnswer::Gone) => sleep(ANSWER_MAX / 100).await,
+                    all => return all,
+                }
+            }
+        };
+        let all = timeout(ANSWER_MAX, hear_all).await.ok()?.ok()?;
+        let unnamed = predecessors.is_empty().then_some(false);
+        let has_lost_another = all.iter().filter_map(|it| it.has_lost_another).chain(unnamed).max()?;
+        (!has_lost_another).then(|| all.into_iter().flat_map(|it| it.files).collect())
+    }
+
+    async fn testimonies(&self, predecessors: Vec<NodeId>) -> Result<Vec<Testimony>, NoAnswer> {
         let others =
             self.members().into_iter().filter(|it| *it != self.cluster.me() && !predecessors.contains(it));
         let ask = async |node| match self.ask(node, ABANDONED, &predecessors).await {
-            Ok(testimony) => Some(testimony),
-            Err(NoAnswer::TooOld) => Some(Testimony { has_lost_another: Some(false), files: Vec::new() }),
+            Err(NoAnswer::TooOld) => Ok(Testimony { has_lost_another: Some(false), files: Vec::new() }),
             // It has served no call yet.
-            Err(NoAnswer::Unserved) => Some(Testimony { has_lost_another: None, files: Vec::new() }),
-            Err(_) => None,
+            Err(NoAnswer::Unserved) => Ok(Testimony { has_lost_another: None, files: Vec::new() }),
+            answer => answer,
         };
-        let all: Vec<_> =
-            timeout(ANSWER_MAX, join_all(others.map(ask))).await.ok()?.into_iter().collect::<Option<_>>()?;
-        let has_lost_another = all.iter().filter_map(|it| it.has_lost_another).max()?;
-        (!has_lost_another).then(|| all.into_iter().flat_map(|it| it.files).collect())
+        join_all(others.map(ask)).await.into_iter().collect()
     }
 
     pub(super) fn serve_abandoned(&self) {
@@ -119,19 +131,19 @@ impl Fs {
 mod tests {
     use allmend_cluster::{Member, Standing};
     use allmend_env::sim::Sim;
-    use allmend_env::sleep;
     use allmend_format::Slot;
 
     use super::*;
 
     #[test]
-    fn another_nodes_end_counts_from_when_the_predecessor_fell_silent_or_before_if_it_had_not_caught_up() {
+    fn another_nodes_death_counts_from_when_the_predecessor_fell_silent_or_before_if_it_had_not_caught_up() {
         use Standing::{Expired, Leaving};
         let cases = [
             (Expired, true, false, false),
             (Expired, true, true, true),
             (Leaving, true, true, false),
-            (Leaving, false, false, true),
+            (Leaving, false, false, false),
+            (Expired, false, false, true),
         ];
         for (standing, is_first, is_catching_up, counts) in cases {
             Sim::new(0).block_on(async move {

@@ -15,7 +15,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Task, failpoint, reached, spawn, timeout};
+use allmend_env::{Task, failpoint, reached, sleep, spawn, timeout};
 use allmend_format::{FileId, NodeId};
 use futures::future::{join, join_all};
 
@@ -25,6 +25,8 @@ use crate::{Fs, Result, interrupt, peers};
 
 /// How long a truncate waits for a silent node.
 const SHRINKING_PATIENCE: Duration = Duration::from_secs(1);
+
+const TELLINGS_POLL: Duration = Duration::from_millis(10);
 
 /// A new size that other nodes have yet to hear of.
 #[derive(Default)]
@@ -145,6 +147,11 @@ impl Fs {
             () = interrupt::hurried() => reached("a killed caller did not wait for a silent opener"),
         }
         self.catching_up.abandoned.note_killed(file);
+        self.tell_for_killed(file, telling);
+        Ok(())
+    }
+
+    fn tell_for_killed(&self, file: FileId, telling: impl Future + 'static) {
         let file = Rc::new(file);
         self.untold.borrow_mut().retain(|it| it.strong_count() > 0);
         self.untold.borrow_mut().push(Rc::downgrade(&file));
@@ -152,7 +159,13 @@ impl Fs {
             _ = telling.await;
             drop(file);
         });
-        Ok(())
+    }
+
+    /// Waits, before this node leaves, until the others have heard of its killed programs' changes.
+    pub(crate) async fn outlast_tellings(&self) {
+        while !self.files_untold().is_empty() {
+            sleep(TELLINGS_POLL).await;
+        }
     }
 
     /// The files with a killed program's change that some other node has yet to hear of.
@@ -195,7 +208,8 @@ impl Fs {
         let growth =
             Growth(openers.map(|openers| (file, Telling::Due(News { size, openers, extensions: 0 }))));
         let (Some(fs), Some(kernel)) = (self.this.upgrade(), self.kernel_cache()) else { return };
-        spawn(async move { join(growth.announce(&fs), kernel.extended(file, size)).await.1 });
+        self.tell_for_killed(file, async move { growth.announce(&fs).await });
+        spawn(async move { kernel.extended(file, size).await });
     }
 
     /// Whom to tell if `file` is given this `size`.

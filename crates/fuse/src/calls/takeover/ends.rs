@@ -4,7 +4,7 @@
 //! without a request. The gate cannot tell it from a `read`, and can only let it go on or fail it. So **a read that has waited
 //! at the gate fails if its file has grown unannounced.** Growth counts as announced if every extender has provably waited until
 //! this node had raised the size: for the trustees of an upgrade, or for a dead node's pin (`cache/tails.rs`). A killed one has not,
-//! nor has one whose node has gone.
+//! nor has one whose node has died.
 //!
 //! An old end is recorded before the size is raised, since the next successor could not find it again.
 
