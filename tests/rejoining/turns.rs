@@ -6,7 +6,7 @@ use std::thread;
 
 use rustix::process::kill_process;
 
-use super::rig::{Job, Rig, mounts, node_of};
+use super::rig::{Fault, Job, Rig, mounts, node_of};
 use crate::common::{Node, Signal, wait_until};
 
 const SECOND_TRY: &str = "fuse.turn.second_try";
@@ -126,4 +126,28 @@ fn a_second_try_that_waits_for_the_turn_outlives_an_upgrade() {
 #[test]
 fn a_second_try_that_waits_for_the_turn_outlives_its_node() {
     expect_second_try_to_outlive(|mount| kill_process(node_of(mount), Signal::KILL).unwrap());
+}
+
+/// The tables have the new names already, so they cannot say which inodes the kernel keeps locked for the call. A notification
+/// would wait for those.
+#[test]
+fn a_rename_of_a_directory_with_a_subdirectory_returns_after_a_takeover() {
+    const STEP: &str = "fuse.rename.made";
+    for (flags, other) in [(libc::RENAME_EXCHANGE, "b/d/y"), (0, "b")] {
+        let rig = Rig::new(&[]);
+        rig.shell(&format!("cd 0; mkdir -p a/d/x {other} c"));
+        let job = rig.job(&format!(
+            "import ctypes; pause(); os.stat('a/d/x'); os.stat('{other}')
+say(ctypes.CDLL(None).renameat2(-100, b'a/d', -100, b'b/d', {flags})); os.chdir('b/d/x'); pause('moved'); say(os.getcwd()[-5:])"
+        ));
+        rig.set_failpoints(&format!("{STEP} hold"));
+        job.go("half");
+        rig.node(0).wait_for_failpoint(STEP);
+        rig.replace_node(Fault::Kill, || {});
+        job.wait_for_log("at moved");
+        rig.shell("mv 1/b/d 1/c");
+        job.go("moved");
+        job.expect(&["0", "c/d/x"]);
+        rig.finish();
+    }
 }

@@ -33,16 +33,34 @@ impl Adapter {
 
     /// For a rename here, which has brought directories to these `places` and keeps its `parents` locked. The kernel will move one
     /// dentry of each. A second inode has lost its own already, and cannot be followed before the reply.
-    pub(in crate::calls) async fn hide_below_second_inodes(&self, places: &[Place], parents: [NodeId; 2]) {
+    ///
+    /// The kernel keeps the inodes that it will move locked too. Unless the rename `has_seen` which those are, as it has not
+    /// after a takeover, no record can be trusted to tell them from second ones. So the reply then waits only for a while.
+    pub(in crate::calls) async fn hide_below_second_inodes(
+        &self,
+        places: &[Place],
+        parents: [NodeId; 2],
+        has_seen: bool,
+    ) {
         for place in places {
-            for inode in self.strays(place.dir, Some(place)) {
+            let has_several = self.strays(place.dir, None).len() > 1;
+            for inode in self.strays(place.dir, Some(place)).into_iter().filter(|_| has_seen || has_several) {
                 let is_moved = self.place(&inode).as_ref() == Some(place);
-                if !is_moved && !self.cache.inodes.borrow().directories_in(inode.id).is_empty() {
-                    count(&self.following.hidden);
-                    inode.is_hidden.set(true);
-                    let locked = parents.into_iter().flat_map(|dir| self.way_up(dir)).map(|dir| dir.id);
-                    self.hide_below(&inode, &Vec::from_iter(locked)).await;
+                if is_moved || self.cache.inodes.borrow().directories_in(inode.id).is_empty() {
+                    continue;
                 }
+                count(&self.following.hidden);
+                inode.is_hidden.set(true);
+                let locked =
+                    Vec::from_iter(parents.into_iter().flat_map(|it| self.way_up(it)).map(|it| it.id));
+                let this = self.this.upgrade().expect("it is in use");
+                let hiding = async move {
+                    this.hide_below(&inode, &locked).await;
+                    if !inode.is_hidden.get() {
+                        this.uncover_below(&inode);
+                    }
+                };
+                if has_seen { hiding.await } else { _ = pause_for(DROP_WITHIN, spawn(hiding)).await }
             }
         }
     }

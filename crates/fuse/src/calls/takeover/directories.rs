@@ -78,6 +78,12 @@ impl Adapter {
         succession.tables.write_note(Note::Renamed, renamed.as_bytes());
     }
 
+    /// Whether an earlier process may have moved a directory's name for `rename`, so that the tables are ahead of the kernel.
+    pub(in crate::calls) fn may_have_noted_renaming(&self, rename: &Request) -> bool {
+        let is_it = |[unique, _]: [u64; 2]| unique == rename.header.unique & !RESENT;
+        self.succession.get().is_some_and(|it| unanswered_renames(&it.tables).into_iter().any(is_it))
+    }
+
     /// For a `rename` that an earlier process had begun. It may have reached the tables, and has not reached the kernel.
     pub(super) fn follow_half_made(&self, rename: &Request) {
         let Ok((names, _)) = take_rename(&mut rename.clone()) else { return };
