@@ -19,3 +19,10 @@
 | `JobRunningTimeoutSec`, and keep the order | The services that require the unit would then fail for good, where they now wait. |
 
 **Tests.** `tests/commands/as_typed.rs`, `a_user_may_be_an_iqn_and_a_line_may_be_a_comment`, `also_for_a_mount_in_another_namespace`, and `scripts/test-against-lio`, whose targets cut one line in both ways. The order at boot is checked only in the unit's text.
+
+## A setting that is glued to the line before
+
+A tester (a model) found that `check-config` passed `SCRUB_OPTIONS="--rate 200M"ALLMEND_VOLUME=…`, which `echo >>` makes of a file without a last newline. The mount then took any volume.
+A value that contains a known name and `=` is now refused. `a_line_of_the_units_file_that_would_do_nothing_is_named` has the case.
+
+A name that is set twice still passes. The last one wins, as systemd documents, and to append a line is a common way to override the example's.

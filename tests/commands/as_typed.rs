@@ -80,6 +80,10 @@ fn a_line_of_the_units_file_that_would_do_nothing_is_named() {
         ("ALLMEND_CACHE_SIZE=1G #", "go in OPTIONS"),
         ("ALLMEND_VOLUME: ", "write NAME=VALUE"),
         ("OPTIONS=\"--suid\nALLMEND_VOLUME=", "line 3: it counts as part of the line above"),
+        (
+            "OPTIONS=\"--suid\"ALLMEND_VOLUME=",
+            "line 2: ALLMEND_VOLUME counts as part of the value of OPTIONS",
+        ),
         ("# was C:\\\nALLMEND_VOLUME=", "line 3: it counts as part of the line above"),
     ] {
         check(&format!("DIR=/mnt/farm\n{start}{ID}\n")).expect_refusal(advice);

@@ -70,6 +70,10 @@ fn check_line(line: &str, before: Value, known: &[String]) -> Result<Value> {
     if !is_known {
         check_other_name(name, value, known)?;
     }
+    if let Some(glued) = known.iter().filter(|it| value.contains(&format!("{it}="))).max_by_key(|it| it.len())
+    {
+        bail!("{glued} counts as part of the value of {name}; give it a line of its own");
+    }
     Ok(Value::Starting.after(value))
 }
 
