@@ -204,6 +204,8 @@ impl Scrub<'_> {
             listed => listed?,
         };
         own.next = next.map(Step::Trash);
+        own.skipped
+            .extend(files.gap.map(|error| format!("the rest of one slot's records cannot be read: {error}")));
         let check = async |(file, name): (FileId, Vec<u8>)| {
             let mut verdict = Verdict::default();
             match self.file(file, FIRST_BLOCKS).await {
@@ -215,6 +217,7 @@ impl Scrub<'_> {
                         .files_in_trash(from, ENTRIES_MAX)
                         .await?
                         .0
+                        .found
                         .iter()
                         .any(|(kept, _)| *kept == file)
                         && let Err(findings) = self.checker().inode(file).await.map_err(failure)?
@@ -229,7 +232,7 @@ impl Scrub<'_> {
             }
             Ok((name, verdict))
         };
-        Ok((own, stream::iter(files).map(check).buffered(ENTRIES_AT_ONCE).try_collect().await?))
+        Ok((own, stream::iter(files.found).map(check).buffered(ENTRIES_AT_ONCE).try_collect().await?))
     }
 
     /// Checks a file's metadata and its first `blocks`. `None` if it has no inode.

@@ -1,4 +1,5 @@
-//! Letting root take away a name whose inode cannot be read, so that one bad block need not wait for `fsck`.
+//! Letting root take away a name whose inode is corrupt, so that one bad block need not wait for `fsck`.
+//! One that the disk cannot read keeps its name, since it may come back.
 //!
 //! Only the directory changes. Nothing is known of the file, which may have other names, so its blocks stay
 //! taken. The next repair frees them, and puts a directory's children in `lost+found`.
@@ -17,7 +18,7 @@ use crate::inode::{Provisional, now};
 use crate::space::Reservation;
 use crate::{Caller, Capability, EXECUTE, Error, Fs, Lock, Result};
 
-/// The files that have been shown although their inodes are damaged. Any other id that leads to no inode is
+/// The files that have been shown although their inodes are corrupt. Any other id that leads to no inode is
 /// taken for a deleted file's.
 #[derive(Default)]
 pub(crate) struct Damaged(RefCell<FxHashSet<FileId>>);
@@ -28,15 +29,8 @@ impl Damaged {
     }
 }
 
-impl Error {
-    /// Whether a block is corrupt, or the disk cannot read it.
-    pub fn is_damage(&self) -> bool {
-        matches!(self, Self::Corrupt { .. } | Self::Disk(allmend_device::Error::Medium(_)))
-    }
-}
-
 impl Fs {
-    /// What `name` in `dir` stands for, if its inode is damaged and `caller` may discard it.
+    /// What `name` in `dir` stands for, if its inode is corrupt or unreadable and `caller` is the administrator.
     #[allmend_env::boxed]
     pub async fn find_damaged(
         &self,
@@ -66,14 +60,18 @@ impl Fs {
         };
         let Some(Target { file, kind }) = found else { return Ok(None) };
         // A file that is deleted loses its name first, so one that still has it afterwards was not.
-        if !is_unreadable(self.getattr(file).await)? || self.resolve(dir, name).await?.0 != Some(file) {
+        let error = match self.getattr(file).await {
+            Err(error) if error.is_damage() || matches!(error, Error::Stale) => error,
+            read => return read.map(|_| None),
+        };
+        if self.resolve(dir, name).await?.0 != Some(file) {
             return Ok(None);
         }
-        self.directories.damaged.0.borrow_mut().insert(file);
+        self.directories.damaged.0.borrow_mut().extend((!error.is_unreadable()).then_some(file));
         Ok(Some((file, kind)))
     }
 
-    /// Removes `name` from `dir` if [`Fs::find_damaged`] finds it, and returns its file.
+    /// Removes `name` from `dir` if [`Fs::find_damaged`] finds it and its inode is corrupt, and returns its file.
     #[allmend_env::boxed]
     pub async fn discard_damaged(
         &self,
@@ -82,6 +80,9 @@ impl Fs {
         caller: &dyn Caller,
     ) -> Result<Option<FileId>> {
         let Some((file, _)) = self.find_damaged(dir, name, caller).await? else { return Ok(None) };
+        if !self.getattr(file).await.is_err_and(|error| error.is_corrupt()) {
+            return Ok(None);
+        }
         let attempt = async |space: &Reservation| {
             self.provisionally(async |it| self.discard(it, (dir, name), file, caller, space).await).await
         };
@@ -116,13 +117,5 @@ impl Fs {
             "removed a name of the damaged inode {file}; its space stays taken until `allmend fsck --repair`"
         );
         Ok(true)
-    }
-}
-
-fn is_unreadable<T>(read: Result<T>) -> Result<bool> {
-    match read {
-        Ok(_) => Ok(false),
-        Err(error) if error.is_damage() || matches!(error, Error::Stale) => Ok(true),
-        Err(error) => Err(error),
     }
 }

@@ -172,9 +172,9 @@ impl Fs {
     /// The member of the chain from `newest` that points to `copy`, as it must be without that. `None` if a repair has cut it off.
     async fn without_copy(&self, mut newest: Option<Block>, copy: BlockAddr) -> Result<Option<Block>> {
         while let Some(mut newer) = newest {
-            // Nothing is found past a damaged copy in any case. That must not keep a snapshot's space from coming back.
+            // Nothing is found past a corrupt copy in any case. That must not keep a snapshot's space from coming back.
             newest = match self.previous_copy(&newer).await {
-                Err(error) if error.is_damage() => None,
+                Err(error) if error.is_corrupt() => None,
                 older => older?,
             };
             if newer.inode().previous() == Some(copy) {

@@ -39,6 +39,8 @@ const BATCH_ENTRIES: usize = 20;
 pub(super) enum Left {
     Nothing,
     OpenOrphans,
+    /// Perhaps everything, until the disk can read the ledger. No call waits for that.
+    Unreadable,
     /// Entries that may hold free space, for which this node's ledger has no room just now.
     Space,
     /// Perhaps everything, since a lock was in use.
@@ -73,7 +75,7 @@ impl Allocator {
     }
 
     /// The same for one who has the `turn` ([`Lock::Adoption`]). Returns the slots whose former owners have left nothing
-    /// there but open orphans, or `None` if this node's ledger has no room.
+    /// there but open orphans or what cannot be read, or `None` if this node's ledger has no room.
     pub(crate) async fn adopt_alone(&self, turn: &Guard) -> Result<Option<Vec<Slot>>> {
         // The head of a slot that is being recovered may be read before its replay.
         let owned = BTreeSet::from_iter(self.members().iter().map(|node| node.slot));
@@ -89,7 +91,8 @@ impl Allocator {
             if !self.is_owned(slot) {
                 let is_empty = head.is_some_and(|head| head.ledger().summary.entries == 0);
                 match if is_empty { Ok(Left::Nothing) } else { self.adopt(slot, turn).await } {
-                    Err(error) if error.is_damage() => slots.push((slot, Left::Nothing)),
+                    Err(error) if error.is_corrupt() => slots.push((slot, Left::Nothing)),
+                    Err(error) if error.is_unreadable() => slots.push((slot, Left::Unreadable)),
                     left => slots.push((slot, left?)),
                 }
             }

@@ -16,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Allocator;
 use super::trade::{Group, TRADE_EXTENTS};
-use crate::{Error, Lock, Result};
+use crate::{Lock, Result};
 
 /// How many headers are read at a time in the search for a group with room.
 const SCAN_GROUPS: u32 = 64;
@@ -247,7 +247,7 @@ impl Allocator {
             Err(error) if error.is_damage() => {
                 let is_new = self.pool.damaged_groups.borrow_mut().insert(id);
                 // What could not be read may come back.
-                if is_new && !matches!(error, Error::Corrupt { .. }) {
+                if is_new && error.is_unreadable() {
                     let pool = self.pool.clone();
                     env::spawn(async move {
                         env::sleep(READ_PATIENCE).await;

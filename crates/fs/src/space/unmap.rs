@@ -258,7 +258,7 @@ impl Allocator {
             if !self.is_owned(slot) && head.is_none_or(|head| !head.has_unmapped_journal()) {
                 pace.ready().await?;
                 match self.unmap_journal_of(pace, slot).await {
-                    Err(error) if error.is_damage() => {}
+                    Err(error) if error.is_damage() => all &= error.is_corrupt(),
                     unmapped => all &= unmapped?,
                 }
             }

@@ -14,6 +14,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
+use crate::certainty::Partial;
 use crate::inode::tree::Tree;
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Shared, now};
@@ -35,21 +36,26 @@ impl Fs {
         &self,
         from: TrashPlace,
         count: usize,
-    ) -> Result<(Vec<(FileId, Vec<u8>)>, Option<TrashPlace>)> {
+    ) -> Result<(Partial<Vec<(FileId, Vec<u8>)>>, Option<TrashPlace>)> {
         let Some((slot, bin)) = self.bins().await?.into_iter().find(|(slot, _)| slot.0 >= from.slot) else {
-            return Ok((Vec::new(), None));
+            return Ok((Partial::default(), None));
         };
         // The bin comes by itself, so that its damage is told even if it cannot be listed. No record has the key 0.
         if from.key == 0 {
             let name = format!("the records of slot {slot}").into();
-            return Ok((vec![(bin, name)], Some(TrashPlace { slot: slot.0, key: 1 })));
+            return Ok((
+                Partial { found: vec![(bin, name)], gap: None },
+                Some(TrashPlace { slot: slot.0, key: 1 }),
+            ));
         }
-        let records = unless_damaged(self.records(bin, from.key..=*CONTENT.end(), count).await)?;
+        let mut files = Partial::default();
+        let records = files.unless_damaged(self.records(bin, from.key..=*CONTENT.end(), count).await)?;
         let next = match records.last() {
             Some(last) => Some(TrashPlace { slot: slot.0, key: last.key + 1 }),
             None => slot.0.checked_add(1).map(|slot| TrashPlace { slot, key: 0 }),
         };
-        Ok((records.into_iter().map(|it| (it.removal.file, it.removal.name)).collect(), next))
+        files.found = records.into_iter().map(|it| (it.removal.file, it.removal.name)).collect();
+        Ok((files, next))
     }
 
     /// Each slot that has a bin, and that bin.
@@ -91,26 +97,34 @@ impl Fs {
         .await
     }
 
-    /// The oldest record of each tree that has any in `bin`, as far as that can be read.
-    pub(super) async fn first_records(&self, bin: FileId) -> Result<Vec<Record>> {
-        let (mut firsts, mut from) = (Vec::new(), 0);
-        while let Some(first) = unless_damaged(self.records(bin, from..=*CONTENT.end(), 1).await)?.pop() {
+    /// The oldest record of each tree that has any in `bin`.
+    pub(super) async fn first_records(&self, bin: FileId) -> Result<Partial<Vec<Record>>> {
+        let (mut firsts, mut from) = (Partial::<Vec<_>>::default(), 0);
+        while let Some(first) =
+            firsts.unless_damaged(self.records(bin, from..=*CONTENT.end(), 1).await)?.pop()
+        {
             from = Stamp::last_key_beside(first.key) + 1;
-            firsts.push(first);
+            firsts.found.push(first);
         }
         Ok(firsts)
     }
 
     /// The same for all bins.
-    pub(super) async fn all_first_records(&self) -> Result<Vec<Record>> {
-        let bins = unless_damaged(self.bins().await)?;
-        let read = join_all(bins.iter().map(|(_, bin)| self.first_records(*bin))).await;
-        Ok(read.into_iter().collect::<Result<Vec<_>>>()?.concat())
+    pub(super) async fn all_first_records(&self) -> Result<Partial<Vec<Record>>> {
+        let mut all = Partial::<Vec<_>>::default();
+        let bins = all.unless_damaged(self.bins().await)?;
+        for firsts in join_all(bins.iter().map(|(_, bin)| self.first_records(*bin))).await {
+            let Partial { found, gap } = firsts?;
+            all.found.extend(found);
+            all.gap = all.gap.or(gap);
+        }
+        Ok(all)
     }
 
     /// The trees that have records. A repair may have taken some of them out of the quota file.
-    pub(crate) async fn trees_with_records(&self) -> Result<BTreeSet<QuotaId>> {
-        Ok(self.all_first_records().await?.iter().map(|first| first.removal.tree).collect())
+    pub(crate) async fn trees_with_records(&self) -> Result<Partial<BTreeSet<QuotaId>>> {
+        let Partial { found, gap } = self.all_first_records().await?;
+        Ok(Partial { found: found.iter().map(|first| first.removal.tree).collect(), gap })
     }
 
     /// Brings the lock of `bin` here, so that no file is held while a silent node is waited for.
@@ -223,13 +237,5 @@ impl Edit<'_> {
     pub fn add_records(&mut self, count: i32) {
         let records = &mut self.fields().records;
         *records = records.get().saturating_add_signed(count).into();
-    }
-}
-
-/// Damage has been logged, and is left to fsck. It must not keep the rest of the trash from being used.
-pub(super) fn unless_damaged<T: Default>(outcome: Result<T>) -> Result<T> {
-    match outcome {
-        Err(error) if error.is_damage() => Ok(T::default()),
-        outcome => outcome,
     }
 }

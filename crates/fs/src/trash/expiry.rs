@@ -14,7 +14,6 @@ use allmend_format::trash::{Policy, Record, Stamp};
 use allmend_locks::Mode;
 use futures::{StreamExt, stream};
 
-use super::bins::unless_damaged;
 use crate::inode::txn::{Edit, Fate};
 use crate::quota::QuotaTable;
 use crate::space::Reservation;
@@ -63,7 +62,9 @@ impl Fs {
         self.settle_trash().await?;
         loop {
             let mut records = Vec::new();
-            for first in self.all_first_records().await?.iter().filter(|first| first.removal.tree == tree) {
+            for first in
+                self.all_first_records().await?.whole()?.iter().filter(|first| first.removal.tree == tree)
+            {
                 records.extend(self.batch_from(first).await?);
             }
             if records.is_empty() || !self.read_quotas().await?.has_given_up_trash(tree) {
@@ -103,7 +104,7 @@ impl Fs {
 
     /// A batch of the records in `bin` whose time is up. The `table` only tells where to look.
     async fn due_records(&self, bin: FileId, table: &QuotaTable) -> Result<Vec<Record>> {
-        let (firsts, mut records) = (self.first_records(bin).await?, Vec::new());
+        let (firsts, mut records) = (self.first_records(bin).await?.found, Vec::new());
         if firsts.is_empty() {
             return Ok(records);
         }
@@ -124,9 +125,10 @@ impl Fs {
 
     /// A batch of the records of one tree in one bin, from the `first` on.
     pub(super) async fn batch_from(&self, first: &Record) -> Result<Vec<Record>> {
-        unless_damaged(
-            self.records(first.bin, first.key..=Stamp::last_key_beside(first.key), BATCH_RECORDS).await,
-        )
+        match self.records(first.bin, first.key..=Stamp::last_key_beside(first.key), BATCH_RECORDS).await {
+            Err(error) if error.is_damage() => Ok(vec![first.clone()]),
+            batch => batch,
+        }
     }
 
     /// Expires those of `records` that it can, and frees their files. False if that was none.
@@ -134,13 +136,14 @@ impl Fs {
         let pace = Pace::default();
         let expire = async |record: Record| {
             pace.step().await;
-            match self.expire_record(&record).await {
-                Err(Error::Crowded(_)) => self.sweep_due().await,
-                outcome => return unless_damaged(outcome),
+            let mut outcome = self.expire_record(&record).await;
+            if let Err(Error::Crowded(_)) = outcome {
+                self.sweep_due().await;
+                outcome = self.expire_record(&record).await;
             }
-            match self.expire_record(&record).await {
-                Err(Error::Crowded(_)) => Ok(false),
-                outcome => unless_damaged(outcome),
+            match outcome {
+                Err(error) if error.is_damage() || matches!(error, Error::Crowded(_)) => Ok(false),
+                outcome => outcome,
             }
         };
         // No call's future may be dropped half way, so a failure waits for the others.
@@ -160,8 +163,9 @@ impl Fs {
         let lock = self.take_lock(Lock::File(file).key(), Mode::Exclusive);
         let Ok(guard) = env::timeout(PATIENCE, lock).await else { return Ok(false) };
         let locked = match self.load_orphan(file, guard?).await {
-            Err(Error::Stale) => None,
-            locked => unless_damaged(locked.map(Some))?,
+            // The record of a file that is only unreadable stays. Nothing else would ever free it.
+            Err(Error::Stale | Error::Corrupt { .. }) => None,
+            locked => Some(locked?),
         };
         let (bin, space) = (self.lock_bin(record.bin).await?, Reservation::empty(&self.pool));
         let mut edits = vec![Edit::new(self, &bin, &space)];

@@ -114,7 +114,7 @@ impl Fs {
     async fn latest_in_bins(&self) -> Result<SystemTime> {
         let mut latest = Stamp::default();
         for bin in self.tended_bins().await? {
-            for Record { removal, .. } in self.first_records(bin).await? {
+            for Record { removal, .. } in self.first_records(bin).await?.found {
                 let first_from = async |stamp: Stamp| {
                     let found =
                         self.records(bin, stamp.key(removal.tree)..=Stamp::MAX.key(removal.tree), 1).await?;

@@ -6,11 +6,13 @@
 use std::time::Duration;
 
 use allmend_env as env;
+use allmend_format::FileId;
 use allmend_format::trash::{Record, Stamp};
 use allmend_locks::Mode;
 use futures::future::join_all;
 
 use super::expiry::{BATCH_RECORDS, LOOK_EVERY, PAUSE};
+use crate::certainty::Partial;
 use crate::space::is_stalled;
 use crate::{Error, Fs, Interrupt, Lock, Result};
 
@@ -64,7 +66,7 @@ impl Fs {
         if self.journal.is_disk_full() {
             self.give_to_thin_disk().await?;
         } else if self.is_out_of_space() {
-            self.trash.found_empty_at.set(self.all_first_records().await?.is_empty().then(env::now));
+            self.look_whether_empty().await?;
         }
         let view = self.cluster.view();
         // Deleted files that are spared for a successor look like used space. A shortage takes those before the trash.
@@ -111,15 +113,21 @@ impl Fs {
             .map_or(0, |(blocks, _)| blocks)
     }
 
-    /// Expires one batch of the volume's oldest records, or as few as hold so many `blocks`. Says how many they held,
-    /// which is zero only if none has expired. `None` if another node is in the way.
-    async fn expire_oldest(&self, blocks: u64) -> Result<Option<u64>> {
+    /// Reads the first records of all bins, and remembers if there are none.
+    async fn look_whether_empty(&self) -> Result<Partial<Vec<Record>>> {
         let firsts = self.all_first_records().await?;
-        self.trash.found_empty_at.set(firsts.is_empty().then(env::now));
-        let read = join_all(firsts.iter().map(|first| self.batch_from(first))).await;
+        self.trash.found_empty_at.set((firsts.found.is_empty() && firsts.gap.is_none()).then(env::now));
+        Ok(firsts)
+    }
+
+    /// Expires one batch of the volume's oldest records, or as few as hold so many `blocks`. Says how many they held,
+    /// which is zero only if none has expired. `None` if another node is in the way, or others must be tried.
+    async fn expire_oldest(&self, blocks: u64) -> Result<Option<u64>> {
+        let firsts = self.look_whether_empty().await?;
+        let read = join_all(firsts.found.iter().map(|first| self.batch_from(first))).await;
         let runs = read.into_iter().collect::<Result<Vec<_>>>()?;
         if runs.is_empty() {
-            return Ok(Some(0));
+            return firsts.whole().map(|_| Some(0));
         }
         let Some(_turn) = self.locks.try_lock(Lock::Trash.key(), Mode::Exclusive).await? else {
             return Ok(None);
@@ -129,7 +137,8 @@ impl Fs {
         let horizon =
             runs.iter().filter_map(|run| run.get(BATCH_RECORDS - 1)).map(stamp).min().unwrap_or(Stamp::MAX);
         let (mut records, mut wanted) = (runs.concat(), blocks);
-        records.sort_by_key(stamp);
+        let is_unreadable = |file: FileId| self.was_unreadable(file.block());
+        records.sort_by_key(|record| (is_unreadable(record.removal.file), stamp(record)));
         records.retain(|record| {
             let is_wanted = wanted > 0 && stamp(record) <= horizon;
             wanted = wanted.saturating_sub(record.removal.blocks);
@@ -139,8 +148,12 @@ impl Fs {
         self.warn_of_early_expiry();
         let view = self.cluster.view();
         let held = records.iter().fold(0u64, |sum, it| sum.saturating_add(it.removal.blocks));
+        let untried =
+            Vec::from_iter(records.iter().map(|it| it.removal.file).filter(|it| !is_unreadable(*it)));
         let has_expired = self.expire(records).await?;
-        let was_held_up = is_stalled(&view) || view.number != self.cluster.view().number;
+        let was_held_up = is_stalled(&view)
+            || view.number != self.cluster.view().number
+            || untried.into_iter().any(is_unreadable);
         Ok((has_expired || !was_held_up).then_some(if has_expired { held.max(1) } else { 0 }))
     }
 

@@ -240,7 +240,8 @@ impl Search<'_> {
                 self.finds.trees.insert(quota.id, quota.top);
             }
         }
-        let lost = fs.trees_with_records().await?.into_iter().filter(|tree| !table.quotas.contains_key(tree));
+        let lost =
+            fs.trees_with_records().await?.found.into_iter().filter(|tree| !table.quotas.contains_key(tree));
         self.finds.trees.extend(lost.map(|tree| (tree, fs.root())));
         *self.finds = Finds { trees: std::mem::take(&mut self.finds.trees), ..Finds::default() };
         Ok(())

@@ -40,8 +40,8 @@ impl Volume {
         let mut patience = Patience::new(READ_PATIENCE);
         loop {
             match self.read_extent(addr.into()).await {
-                Err(error) if error.is_damage() => {
-                    if patience.is_spent() || self.unreadable.borrow().contains(&addr) {
+                Err(error) if error.is_unreadable() => {
+                    if patience.is_spent() || self.was_unreadable(addr) {
                         self.unreadable.borrow_mut().insert(addr);
                         return Err(error);
                     }
@@ -52,17 +52,22 @@ impl Volume {
         }
     }
 
+    /// Whether the block at `addr` has been waited for in vain, and has not been read since.
+    pub(crate) fn was_unreadable(&self, addr: BlockAddr) -> bool {
+        self.unreadable.borrow().contains(&addr)
+    }
+
     /// Each block of a table, read without a lock. `None` for one that does not verify or cannot be read, which says
     /// nothing of what it holds.
     pub(crate) async fn read_table(&self, table: Extent) -> Result<Vec<Option<Block>>> {
         let verify = |addr, bytes: &[u8]| Block::verify(bytes, self.superblock.seal_key, addr).ok();
         let addrs = (0..table.blocks).map(|index| table.start + index);
         let read_one = async |addr: BlockAddr| match self.read_extent(addr.into()).await {
-            Err(error) if error.is_damage() => Ok(None),
+            Err(error) if error.is_unreadable() => Ok(None),
             bytes => Ok(verify(addr, &bytes?)),
         };
         match self.read_extent(table).await {
-            Err(error) if error.is_damage() => try_join_all(addrs.map(read_one)).await,
+            Err(error) if error.is_unreadable() => try_join_all(addrs.map(read_one)).await,
             bytes => Ok(addrs.zip(bytes?.chunks(BLOCK_BYTES)).map(|(addr, it)| verify(addr, it)).collect()),
         }
     }
@@ -103,6 +108,7 @@ impl Volume {
         let read = async |run: &[BlockAddr]| {
             let extent = Extent { start: run[0], blocks: run[run.len() - 1].0 - run[0].0 + 1 };
             let bytes = self.read_extent(extent).await.ok()?;
+            self.unreadable.borrow_mut().retain(|addr| !extent.contains((*addr).into()));
             let verify = |addr: &BlockAddr| {
                 let image = &bytes[(addr.offset() - extent.start.offset()) as usize..][..BLOCK_BYTES];
                 Some((*addr, Block::verify(image, self.superblock.seal_key, *addr).ok()?))

@@ -84,8 +84,11 @@ impl Fs {
         loop {
             let table = self.read_quotas().await?;
             // A new quota must not be taken for the tree of records that a repair has left without one.
-            let taken =
-                if table.on(dir).is_none() { self.trees_with_records().await? } else { BTreeSet::new() };
+            let taken = if table.on(dir).is_none() {
+                self.trees_with_records().await?.whole()?
+            } else {
+                BTreeSet::new()
+            };
             let mut quota = match (table.on(dir), table.vacant_id(&taken)) {
                 (Some(quota), _) => *quota,
                 _ if table.walk().is_some() => return Err(self.why_busy()),
@@ -170,7 +173,7 @@ impl Fs {
     async fn prune_quotas(&self, table: &QuotaTable) -> Result<()> {
         let ids: Vec<_> = table.quotas.keys().copied().collect();
         let used = self.quotas.total_use(&ids).await?;
-        let with_records = self.trees_with_records().await?;
+        let with_records = self.trees_with_records().await?.whole()?;
         let unused = table
             .quotas
             .values()

@@ -20,7 +20,7 @@ pub struct QuotaReport {
     /// Its number.
     pub id: QuotaId,
     /// Its directory, from the volume's root. `None` if that or the quota has been removed, and some files are still
-    /// charged to it.
+    /// charged to it. A `?` stands for names that cannot be read.
     pub path: Option<String>,
     /// Whether it is on the very directory that was asked about.
     pub is_here: bool,
@@ -102,9 +102,15 @@ impl Fs {
         let above = self.line_above(dir, &mut parents).await?.ok_or(Error::NotFound)?;
         let mut found: Vec<(&Quota, Option<Vec<FileId>>)> = Vec::new();
         for quota in table.quotas.values() {
-            let line = match unless_gone(self.top_of(quota).await)?.flatten() {
-                Some(_) => self.line_above(quota.top, &mut parents).await?,
-                None => None,
+            let line = async {
+                match unless_gone(self.top_of(quota).await)?.flatten() {
+                    Some(_) => self.line_above(quota.top, &mut parents).await,
+                    None => Ok(None),
+                }
+            };
+            let line = match line.await {
+                Err(error) if error.is_unreadable() => Some(vec![quota.top, self.root()]),
+                line => line?,
             };
             if dir == self.root()
                 || line.as_ref().is_some_and(|line| line.contains(&dir) || above.contains(&quota.top))
@@ -215,13 +221,16 @@ impl Fs {
                 }
                 !children.is_empty()
             };
-            unless_gone(self.list(parent, 0, take).await)?;
+            match self.list(parent, 0, take).await {
+                Err(error) if error.is_unreadable() => {}
+                listed => _ = unless_gone(listed)?,
+            }
         }
         Ok(names)
     }
 }
 
-/// `None` for a file that has been deleted or is damaged. A report does without it.
+/// `None` for a file that has been deleted or is corrupt. A report does without it.
 fn unless_gone<T>(outcome: Result<T>) -> Result<Option<T>> {
-    if outcome.as_ref().is_err_and(Error::is_damage) { Ok(None) } else { unless_deleted(outcome) }
+    if outcome.as_ref().is_err_and(Error::is_corrupt) { Ok(None) } else { unless_deleted(outcome) }
 }
