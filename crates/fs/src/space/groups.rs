@@ -169,11 +169,21 @@ impl Allocator {
         Ok(blocks)
     }
 
+    async fn read_all_headers(&self) -> Result<Vec<(GroupId, Option<u64>)>> {
+        let batches = stream::iter(batches(0..self.superblock.open_groups)).map(|it| self.read_headers(it));
+        batches.buffered(TRADES_AT_ONCE).try_concat().await
+    }
+
+    /// The most that can be free in the groups. One whose header tells nothing may be empty.
+    pub(super) async fn free_in_groups_max(&self) -> Result<u64> {
+        let at_most =
+            |(id, free): (GroupId, Option<u64>)| free.unwrap_or(self.superblock.group_space(id).blocks);
+        Ok(self.read_all_headers().await?.into_iter().map(at_most).sum())
+    }
+
     /// Every group that has room, and how much.
     pub(super) async fn free_in_groups(&self) -> Result<Vec<(GroupId, u64)>> {
-        let batches = stream::iter(batches(0..self.superblock.open_groups)).map(|it| self.read_headers(it));
-        let headers: Vec<_> = batches.buffered(TRADES_AT_ONCE).try_concat().await?;
-        let mut found = Vec::new();
+        let (headers, mut found) = (self.read_all_headers().await?, Vec::new());
         for (id, mut free) in headers {
             if free.is_none() {
                 free = self.lock_group(id, Busy::Wait).await?.map(|group| self.free_in(id, &group.header));

@@ -14,7 +14,7 @@ use super::Allocator;
 use super::Reservation;
 use super::groups::is_stalled;
 use super::ration::Ticket;
-use crate::{Error, Result};
+use crate::{Error, Result, TRASH_FULL_PERCENT};
 
 /// How soon the groups are searched again while a dead node holds up the rounds. Each pause doubles the last.
 const POLL_MIN: Duration = Duration::from_millis(50);
@@ -23,6 +23,9 @@ const POLL_MAX: Duration = Duration::from_millis(800);
 /// Each further try asks for at least this much more than the last. A tree asks for one node at a time, so
 /// a refusal does not tell all that it needs.
 const TREE_SLACK_BLOCKS: u64 = 2;
+
+/// A call gives up if it is refused this often in a row beside free space. That space is in damaged groups.
+const REFUSALS_BESIDE_ROOM_MAX: u32 = 8;
 
 impl Allocator {
     /// Runs `attempt` until it no longer fails for want of space, of room in the ledger or of a quota's allowance, or
@@ -86,14 +89,34 @@ impl Allocator {
         env::now() < self.pool.scarce_until.get() || self.is_room_wanted()
     }
 
+    /// Whether the volume has no room for `blocks` below the mark at which the trash gives way. For a caller that has found
+    /// the pools empty. A refusal does not show this, since it passes over the groups that cannot be read.
+    pub(crate) async fn is_surely_short_of(&self, blocks: u64) -> Result<bool> {
+        let enough = blocks.saturating_add(self.blocks_kept_from_trash());
+        Ok(self.free_in_groups_max().await? < enough
+            || self.count_usage().await?.exact().is_some_and(|usage| usage.free_blocks < enough))
+    }
+
+    /// The trash gives way while fewer than these are free.
+    pub(crate) fn blocks_kept_from_trash(&self) -> u64 {
+        self.superblock.space_blocks() * (100 - TRASH_FULL_PERCENT) / 100
+    }
+
     /// A refusal stands only if the trash was empty both before it and after it. Otherwise what another call has just had
     /// freed, or another node has just removed, could be missed.
     async fn wait_for_space_or_trash(&self, blocks: u64) -> Result<Reservation> {
-        let mut was_empty = false;
+        let (mut was_empty, mut refusals_beside_room) = (false, 0);
         loop {
             match self.wait_for_space(blocks).await {
                 Err(Error::NoSpace) if self.superblock.features.may_have_trash() => {}
                 outcome => return outcome,
+            }
+            refusals_beside_room =
+                if self.is_surely_short_of(blocks).await? { 0 } else { refusals_beside_room + 1 };
+            match refusals_beside_room {
+                0 => {}
+                REFUSALS_BESIDE_ROOM_MAX => return Err(Error::NoSpace),
+                _ => continue,
             }
             let is_empty = !self.files()?.give_up_trash(Some(blocks)).await?;
             if std::mem::replace(&mut was_empty, is_empty) && is_empty {

@@ -79,7 +79,7 @@ impl Allocator {
                 (&this.census, postcard::from_bytes::<Option<Totals>>(&news).ok().flatten());
             match totals {
                 Some(totals) => {
-                    census.totals.borrow_mut().insert(from.slot, totals);
+                    census.totals.borrow_mut().insert(from.slot, (totals, env::now()));
                     census.promises.settled.borrow_mut().insert(from);
                 }
                 None => _ = census.promises.settled.borrow_mut().remove(&from),

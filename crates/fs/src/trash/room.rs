@@ -1,7 +1,7 @@
 //! Giving up the trash early, for space. The oldest records of all bins go first, and one node at a time takes them.
 //!
 //! A call that has been refused has a bounded part freed, and tries again. Nothing goes on what another node has said of the
-//! disk, nor on the last figures of a silent one.
+//! disk, nor on an estimate of how full the volume is.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use futures::future::join_all;
 use super::expiry::{BATCH_RECORDS, LOOK_EVERY, PAUSE};
 use crate::certainty::Partial;
 use crate::space::is_stalled;
-use crate::{Error, Fs, Interrupt, Lock, Result};
+use crate::{Error, Fs, Interrupt, Lock, Result, Usage};
 
 /// The trash gives way so that the volume is no fuller than this. With no free space, every writer would wait for the
 /// recovery of every node that dies.
@@ -65,7 +65,7 @@ impl Fs {
     pub(super) async fn make_room_unasked(&self, watches_volume: bool) -> Result<bool> {
         if self.journal.is_disk_full() {
             self.give_to_thin_disk().await?;
-        } else if self.is_out_of_space() {
+        } else if self.is_room_wanted() || self.is_out_of_space() && self.is_surely_short_of(0).await? {
             self.look_whether_empty().await?;
         }
         let view = self.cluster.view();
@@ -76,12 +76,19 @@ impl Fs {
         if !watches_volume || is_stalled(&view) || env::now() < self.trash.spared_until.get() {
             return Ok(false);
         }
-        let usage = self.statfs().await?;
-        let lacking = (usage.blocks * (100 - TRASH_FULL_PERCENT) / 100)
-            .saturating_sub(usage.free_blocks)
-            .saturating_sub(self.blocks_being_freed());
-        let is_sure = view.number == self.cluster.view().number && !is_stalled(&self.cluster.view());
-        Ok(lacking > 0 && is_sure && self.expire_oldest(lacking).await? > Some(0))
+        let lacking = |usage: Usage| {
+            self.blocks_kept_from_trash()
+                .saturating_sub(usage.free_blocks)
+                .saturating_sub(self.blocks_being_freed())
+        };
+        // The estimate only says whether to count.
+        if lacking(self.statfs().await?) == 0 {
+            return Ok(false);
+        }
+        match self.count_usage().await?.exact().map(lacking) {
+            Some(blocks @ 1..) => Ok(self.expire_oldest(blocks).await? > Some(0)),
+            _ => Ok(false),
+        }
     }
 
     /// Frees one portion, unless the disk has not been tried since the last. False if the trash has nothing to give.
