@@ -61,7 +61,7 @@ enum Action {
     /// Show the quotas on, above and below a directory
     ///
     /// Paths are from the volume's root. With --json the output is a list of objects: path, state, bytes, bytes_limit,
-    /// files, files_limit, and estimated, which is true while some node is silent. A limit is null if there is none, and so is the path of a quota that has been removed while
+    /// files, files_limit, and estimated, which is true while some node is silent or some counters cannot be read. A limit is null if there is none, and so is the path of a quota that has been removed while
     /// deleted or linked files still count against it.
     #[command(after_help = "Example:\n  allmend quota show /mnt/farm")]
     Show {
@@ -279,7 +279,7 @@ fn describe(quotas: Vec<QuotaReport>) -> String {
         table(["USED", "LIMIT", "FILES", "LIMIT", "FULL", "DIRECTORY"], quotas.into_iter().map(row));
     if is_estimated {
         lines.push(
-            "Some node is silent. Its latest changes are missing until it is back or recovered.".to_owned(),
+            "Some node is silent, or the disk cannot read some counters. These figures are estimates until that ends.".to_owned(),
         );
     }
     lines[1..].join("\n")

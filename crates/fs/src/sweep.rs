@@ -28,6 +28,10 @@ impl space::Files for Fs {
         Box::pin(self.call_in_trash(blocks))
     }
 
+    fn has_read_quotas(&self) -> LocalBoxFuture<'_, bool> {
+        Box::pin(async { self.read_quotas().await.is_ok_and(|table| table.version != 0) })
+    }
+
     fn prepare_sweep(&self, orphans: Vec<FileId>) -> LocalBoxFuture<'_, env::Instant> {
         Box::pin(async move {
             self.find_holders(orphans).await;

@@ -307,6 +307,10 @@ impl InodeCache {
             room = self.journal.room().await?;
         }
         if !edits.as_mut().iter().any(|edit| edit.is_owed) {
+            for edit in edits.as_mut().iter() {
+                let new = || (edit.fate != Fate::Deleted).then(|| *edit.tree.root.inode());
+                self.quotas.expect_countable(|| (edit.locked.map(|it| it.fields()), new()))?;
+            }
             interrupt::act()?;
             if edits.as_mut().iter().any(|edit| !edit.claims.is_empty()) {
                 self.expect_room_on_disk()?;

@@ -24,6 +24,8 @@ pub(super) struct Accounts {
     table: Rc<QuotaTable>,
     pages: Vec<Block>,
     changed_pages: BTreeSet<usize>,
+    /// By label, what has been committed before the pages were read.
+    uncounted: BTreeMap<QuotaId, Amount>,
     /// By label, what calls and buffers have been granted and have not committed.
     uncommitted: FxHashMap<QuotaId, Amount>,
     /// The orphans that the sweep has yet to look at.
@@ -53,6 +55,9 @@ impl Accounts {
         }
         let missing = table.pages.len().saturating_sub(self.pages.len());
         self.pages.extend_from_slice(&new_pages[new_pages.len() - missing..]);
+        for (label, change) in std::mem::take(&mut self.uncounted) {
+            self.change_counter(label, change);
+        }
         let old = std::mem::replace(&mut self.table, Rc::new(table));
         self.accounts.retain(|id, _| old.quotas.get(id) == self.table.quotas.get(id));
         for quota in self.table.quotas.values() {
@@ -72,16 +77,27 @@ impl Accounts {
     /// Changes the counters for a `file` that was charged as `old`, and is charged as `new`.
     pub fn count(&mut self, file: FileId, old: Option<Charged>, new: Option<Charged>) {
         for (label, change) in old.map(|(label, amount)| (label, -amount)).into_iter().chain(new) {
-            // A node that could not read the quota file has no pages. It works on, and leaves the counting to fsck.
-            if let Some(page) = self.pages.get_mut(label.page()) {
-                page.set_counter(label, page.counter(label) + change);
-                self.changed_pages.insert(label.page());
+            if self.change_counter(label, change) {
                 self.for_each_around(label, |account| account.used += change);
+            } else if self.table.version == 0 {
+                *self.uncounted.entry(label).or_default() += change;
             }
         }
         if self.dying.contains_key(&file) {
             self.set_dying(file, new);
         }
+    }
+
+    /// False if there is no page for `label`.
+    fn change_counter(&mut self, label: QuotaId, change: Amount) -> bool {
+        let Some(page) = self.pages.get_mut(label.page()) else { return false };
+        page.set_counter(label, page.counter(label) + change);
+        self.changed_pages.insert(label.page());
+        true
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.changed_pages.is_empty()
     }
 
     /// Changes what has been granted to `label` and not committed.

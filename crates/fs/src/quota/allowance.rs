@@ -9,7 +9,8 @@
 //!
 //! A call is refused only if what is *used* leaves it no room. If other nodes' allowances or deleted files are in the
 //! way, it recalls those and polls again. A silent node may have freed any amount, so **nothing is refused on an estimate:**
-//! the call waits until that node has answered or has been recovered.
+//! the call waits until that node has answered or has been recovered. Nor is anything refused on a sum that has a gap,
+//! nor granted while the gap may close: the call fails with the disk's error.
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use super::Quotas;
 use super::book::Depth;
 use super::poll::QuotaShare;
 use super::stores::Stores;
+use crate::certainty::Partial;
 use crate::{Error, Result, interrupt};
 
 /// All allowances together are at most this part of a limit, unless the two floors below are more.
@@ -336,8 +338,15 @@ impl Quotas {
         let conclude = |account: &mut Account| match polled {
             // A new account is another caller's to raise.
             _ if !Arc::ptr_eq(&account.turn, &turn) => Ok(Verdict::Granted),
-            Ok(others) => Ok(account.conclude(others, nodes)),
-            Err(error) => {
+            Ok(Partial { found, gap: None }) => Ok(account.conclude(found, nodes)),
+            // What a corrupt page held is lost until a repair, and must not stop the tree meanwhile.
+            Ok(Partial { found, gap: Some(error) }) if error.is_corrupt() => {
+                match account.conclude(found, nodes) {
+                    Verdict::Refused => Err(error),
+                    verdict => Ok(verdict),
+                }
+            }
+            Err(error) | Ok(Partial { gap: Some(error), .. }) => {
                 account.raise = None;
                 Err(error)
             }
@@ -346,11 +355,11 @@ impl Quotas {
     }
 
     /// The sum of the others' shares. It is exact, unless all that is sought fits beside it.
-    async fn poll_for_raise(&self, quota: QuotaId, recalls: bool) -> Result<QuotaShare> {
+    async fn poll_for_raise(&self, quota: QuotaId, recalls: bool) -> Result<Partial<QuotaShare>> {
         let poll = async {
             match self.others_share(quota, if recalls { Depth::Recalling } else { Depth::Recent }).await? {
                 (others, Depth::Recent)
-                    if self.with_account(quota, |it| it.fits_beside(others)) == Some(false) =>
+                    if self.with_account(quota, |it| it.fits_beside(others.found)) == Some(false) =>
                 {
                     Ok(self.others_share(quota, Depth::Exact).await?.0)
                 }

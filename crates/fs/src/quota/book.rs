@@ -24,6 +24,7 @@ use tokio::sync::Mutex;
 
 use super::Quotas;
 use super::poll::{Answers, FRESH, QuotaShare, Told, is_silent};
+use crate::certainty::Partial;
 use crate::peers::{Channel, Question, encode};
 use crate::{Error, Result};
 
@@ -95,15 +96,21 @@ struct Entries {
 
 impl Quotas {
     /// The sum of all other slots' shares in `quota`, and a depth that it has, which is at least that asked for.
-    pub(super) async fn others_share(&self, quota: QuotaId, depth: Depth) -> Result<(QuotaShare, Depth)> {
+    pub(super) async fn others_share(
+        &self,
+        quota: QuotaId,
+        depth: Depth,
+    ) -> Result<(Partial<QuotaShare>, Depth)> {
         let booked = tokio::select! {
             biased;
             booked = self.ask_treasurer(quota, depth) => booked,
             _ = self.volume.cluster.stopped() => return Err(Error::Stopped),
         };
         match booked {
-            Some(sum) => Ok((sum, depth)),
-            None => Ok((self.poll(&[quota], depth == Depth::Recalling).await?[0], depth.max(Depth::Exact))),
+            Some(found) => Ok((Partial { found, gap: None }, depth)),
+            None => {
+                Ok((self.poll(&[quota], depth == Depth::Recalling).await?.remove(0), depth.max(Depth::Exact)))
+            }
         }
     }
 
@@ -198,7 +205,9 @@ impl Quotas {
         if self.table().version < table_version {
             self.books.closed_in.update(|it| it.max(view.number));
         }
-        let sum = self.add_up_but_for(asker.slot, &[quota], &entries.answers).await[0];
+        let sum = self.add_up_but_for(asker.slot, &[quota], &entries.answers).await.remove(0);
+        // An answer cannot tell of a gap, so the asker must meet that by itself.
+        let sum = sum.whole().ok()?;
         (self.books.closed_in.get() < view.number).then_some(sum)
     }
 

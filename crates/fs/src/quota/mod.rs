@@ -41,6 +41,8 @@ pub(crate) struct Quotas {
     accounts: RefCell<Accounts>,
     others: Others,
     books: Books,
+    /// Whether this node has never read its counters, and may yet.
+    awaits_counters: Cell<bool>,
     /// Signalled when this node has begun to add or to remove a quota.
     pub has_work: Notify,
     /// What its last try at that could not read.
@@ -55,17 +57,56 @@ pub(crate) trait Sweep {
 
 impl Quotas {
     pub fn new(volume: Rc<Volume>, sweep: Weak<dyn Sweep>) -> Rc<Self> {
-        let (file, accounts, others, books, has_work, walk_failure) = Default::default();
-        Rc::new(Self { volume, sweep, file, accounts, others, books, has_work, walk_failure })
+        let (file, accounts, others, books, awaits_counters, has_work, walk_failure) = Default::default();
+        Rc::new(Self {
+            volume,
+            sweep,
+            file,
+            accounts,
+            others,
+            books,
+            awaits_counters,
+            has_work,
+            walk_failure,
+        })
     }
 
     /// Counts the change of an inode in the transaction being appended. `None` stands for a file that does not exist.
     pub fn count(&self, file: FileId, old: Option<&Inode>, new: Option<&Inode>) {
-        let charged = |inode: Option<&Inode>| Some((inode?.quota.get()?, Amount::of(inode?)));
         let (old, new) = (charged(old), charged(new));
         if old != new {
             self.accounts.borrow_mut().count(file, old, new);
         }
+    }
+
+    /// Fails if such a change has to be counted, and this node is still waiting to read its counters.
+    pub fn expect_countable(&self, change: impl FnOnce() -> (Option<Inode>, Option<Inode>)) -> Result<()> {
+        let is_counted =
+            |(old, new): (Option<Inode>, Option<Inode>)| charged(old.as_ref()) != charged(new.as_ref());
+        if self.awaits_counters.get() && is_counted(change()) {
+            self.has_work.notify_one();
+            return Err(Error::NoPolicy);
+        }
+        Ok(())
+    }
+
+    /// Notes that the quota file has failed with `error`. If it is corrupt, deleting goes on and a repair counts anew.
+    pub fn note_failed_read(&self, error: &Error) {
+        if error.is_damage() {
+            self.awaits_counters.set(error.is_unreadable() && self.table().version == 0);
+        }
+    }
+
+    /// Commits the counts of what could not be refused while the counters were unread.
+    pub async fn commit_late_changes(&self) -> Result<()> {
+        if self.accounts.borrow().has_changes() {
+            let (room, mut changes) = (self.volume.journal.room().await?, Vec::new());
+            self.drain_changes(&mut changes);
+            if !changes.is_empty() {
+                self.volume.journal.append(room, changes);
+            }
+        }
+        Ok(())
     }
 
     /// Notes that `file` has been listed as an orphan, so that its space may be about to come back.
@@ -115,6 +156,7 @@ impl Quotas {
     pub fn adopt(self: &Rc<Self>, table: QuotaTable, new_pages: Vec<Block>) {
         let old = self.table();
         self.accounts.borrow_mut().adopt(table, new_pages);
+        self.awaits_counters.set(false);
         let is_news = |quota: &&Quota| {
             quota.limits != Limits::default()
                 && old.quotas.get(&quota.id).is_some_and(|old| old != *quota)
@@ -131,4 +173,9 @@ impl Quotas {
     pub fn table(&self) -> Rc<QuotaTable> {
         self.accounts.borrow().table().clone()
     }
+}
+
+/// The label of a file that has one, and what it is charged.
+fn charged(inode: Option<&Inode>) -> Option<(QuotaId, Amount)> {
+    Some((inode?.quota.get()?, Amount::of(inode?)))
 }

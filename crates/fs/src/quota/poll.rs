@@ -2,7 +2,8 @@
 //!
 //! Every member is asked, and is waited for until it answers or the view calls it silent. A silent one counts with
 //! the use that it last told anybody. A slot without a member counts with its counters on the disk, which are exact:
-//! a node leaves the view only once its journal is empty or has been replayed.
+//! a node leaves the view only once its journal is empty or has been replayed. A page that gives nothing leaves a *gap* in the
+//! sum. It is not zero, and may be negative.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -11,7 +12,7 @@ use std::time::Duration;
 use allmend_cluster::{Standing, View};
 use allmend_env::{self as env, Instant};
 use allmend_format::quota::{Amount, QuotaId};
-use allmend_format::{BlockKind, NodeId, Slot};
+use allmend_format::{BlockAddr, BlockKind, NodeId, Slot};
 use futures::future::join_all;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::Quotas;
 use super::book::Depth;
 use super::table::QuotaTable;
+use crate::certainty::{Figure, Partial};
 use crate::peers::{Channel, Question};
 use crate::volume::NoAnswer;
 use crate::{Error, Result};
@@ -31,10 +33,7 @@ const PATIENCE: Duration = Duration::from_millis(50);
 /// How long [`Quotas::recent_use`] reuses the other nodes' figures. The treasurer does so for as long again.
 pub(super) const FRESH: Duration = Duration::from_millis(50);
 
-/// A read without a lock may overlap a write, and is then repeated.
-const READS_MAX: usize = 3;
-
-/// How soon a page is tried again after that.
+/// How soon a page that has left a gap is tried again.
 const GAP_LASTS: Duration = Duration::from_secs(1);
 
 /// One node's part in a quota, or the sum of several.
@@ -101,8 +100,10 @@ struct Stored {
     read_in: (u64, u64),
     /// When to read it again, since some page could not be read.
     retry_at: Option<Instant>,
-    slots: FxHashMap<Slot, FxHashMap<QuotaId, Amount>>,
+    slots: StoredUse,
 }
+
+type StoredUse = FxHashMap<Slot, FxHashMap<QuotaId, Partial<Amount>>>;
 
 impl QuotaShare {
     /// That of a slot which takes no more.
@@ -137,7 +138,7 @@ impl Others {
         view: &View,
         table: &QuotaTable,
         slots: impl Iterator<Item = Slot>,
-    ) -> Result<Vec<QuotaShare>, Vec<Slot>> {
+    ) -> Result<Vec<Partial<QuotaShare>>, Vec<Slot>> {
         let (mut stored, mut told) = (self.stored.borrow_mut(), self.told.borrow_mut());
         if stored.read_in != (view.number, table.version)
             || stored.retry_at.is_some_and(|at| at <= env::now())
@@ -145,7 +146,7 @@ impl Others {
             *stored = Stored { read_in: (view.number, table.version), ..Stored::default() };
             told.retain(|(node, _), _| view.standing(*node).is_some());
         }
-        let (mut sums, mut unread) = (vec![QuotaShare::default(); quotas.len()], Vec::new());
+        let (mut sums, mut unread) = (vec![Partial::<QuotaShare>::default(); quotas.len()], Vec::new());
         for slot in slots {
             let member = view
                 .members
@@ -154,14 +155,22 @@ impl Others {
                 .map(|it| view.members[it].node);
             let (answer, on_disk) = (answers.get(&slot), stored.slots.get(&slot));
             for (index, quota) in quotas.iter().enumerate() {
-                let told = || Some(told.get(&(member?, *quota))?.used);
-                let on_disk = || Some(on_disk?.get(quota).copied().unwrap_or_default());
-                let answered = answer.and_then(|shares| *shares.get(index)?);
-                let Some(share) = answered.or_else(|| told().or_else(on_disk).map(QuotaShare::fixed)) else {
-                    unread.push(slot);
-                    break;
+                let told = || Some(QuotaShare::fixed(told.get(&(member?, *quota))?.used));
+                let share = match (answer.and_then(|shares| *shares.get(index)?).or_else(told), on_disk) {
+                    (Some(share), _) => share,
+                    (None, Some(on_disk)) => {
+                        let Partial { found, gap } = on_disk.get(quota).cloned().unwrap_or_default();
+                        sums[index].gap = worse(sums[index].gap.take(), gap);
+                        QuotaShare::fixed(found)
+                    }
+                    (None, None) => {
+                        unread.push(slot);
+                        break;
+                    }
                 };
-                sums[index].add(QuotaShare { is_estimated: member.is_some() && answer.is_none(), ..share });
+                sums[index]
+                    .found
+                    .add(QuotaShare { is_estimated: member.is_some() && answer.is_none(), ..share });
             }
         }
         if unread.is_empty() { Ok(sums) } else { Err(unread) }
@@ -169,21 +178,22 @@ impl Others {
 }
 
 impl Quotas {
-    /// What all nodes together use of each of `quotas`, and whether that is only an estimate.
-    pub async fn total_use(&self, quotas: &[QuotaId]) -> Result<Vec<(Amount, bool)>> {
+    /// What all nodes together use of each of `quotas`.
+    pub async fn total_use(&self, quotas: &[QuotaId]) -> Result<Vec<Figure<Amount>>> {
         let others = self.poll(quotas, false).await?;
-        let total = |(quota, others): (&QuotaId, QuotaShare)| {
-            (others.used + self.own_use(*quota), others.is_estimated)
+        let total = |(quota, Partial { found, gap }): (&QuotaId, Partial<QuotaShare>)| {
+            let used = found.used + self.own_use(*quota);
+            if found.is_estimated || gap.is_some() { Figure::Estimate(used) } else { Figure::Exact(used) }
         };
         Ok(quotas.iter().zip(others).map(total).collect())
     }
 
-    /// The same as far as the disk has it, which is always an estimate.
-    pub async fn stored_use(&self, quotas: &[QuotaId]) -> Vec<(Amount, bool)> {
+    /// The same as far as the disk has it.
+    pub async fn stored_use(&self, quotas: &[QuotaId]) -> Vec<Figure<Amount>> {
         let slots =
             self.read_stored(&self.table(), &Vec::from_iter(self.volume.superblock.all_slots())).await;
-        let sum = |quota| slots.values().filter_map(|used| used.get(quota)).copied().sum();
-        quotas.iter().map(|quota| (sum(quota), true)).collect()
+        let sum = |quota| slots.values().filter_map(|used| used.get(quota)).map(|used| used.found).sum();
+        quotas.iter().map(|quota| Figure::Estimate(sum(quota))).collect()
     }
 
     /// [`Quotas::total_use`] of one, in which other nodes' changes show within a tenth of a second.
@@ -192,7 +202,8 @@ impl Quotas {
         let others = match recent.filter(|(polled, _)| polled.elapsed() <= FRESH) {
             Some((_, others)) => others,
             None => {
-                let (polled, others) = (env::now(), self.others_share(quota, Depth::Recent).await?.0.used);
+                let (polled, others) =
+                    (env::now(), self.others_share(quota, Depth::Recent).await?.0.found.used);
                 self.others.recent.borrow_mut().insert(quota, (polled, others));
                 others
             }
@@ -201,7 +212,7 @@ impl Quotas {
     }
 
     /// The sum of all other slots' shares in each of `quotas`.
-    pub(super) async fn poll(&self, quotas: &[QuotaId], recalls: bool) -> Result<Vec<QuotaShare>> {
+    pub(super) async fn poll(&self, quotas: &[QuotaId], recalls: bool) -> Result<Vec<Partial<QuotaShare>>> {
         tokio::select! {
             biased;
             shares = self.gather(quotas, recalls) => Ok(shares),
@@ -209,7 +220,7 @@ impl Quotas {
         }
     }
 
-    async fn gather(&self, quotas: &[QuotaId], recalls: bool) -> Vec<QuotaShare> {
+    async fn gather(&self, quotas: &[QuotaId], recalls: bool) -> Vec<Partial<QuotaShare>> {
         let (cluster, me) = (&self.volume.cluster, self.volume.cluster.me());
         // Nobody waits for a silent node's answer. Two that are cut off from each other must not both go on.
         _ = cluster.views().wait_for(|view| !is_silent(view, me)).await;
@@ -231,7 +242,7 @@ impl Quotas {
         asker: Slot,
         quotas: &[QuotaId],
         answers: &Answers,
-    ) -> Vec<QuotaShare> {
+    ) -> Vec<Partial<QuotaShare>> {
         loop {
             let slots = self.volume.superblock.all_slots().filter(|slot| *slot != asker);
             let (view, table) = (self.volume.cluster.view(), self.table());
@@ -284,42 +295,41 @@ impl Quotas {
         Some(shares)
     }
 
-    /// What the disk says that `slots` use. A page that cannot be read counts for nothing, until it can.
-    async fn read_stored(
-        &self,
-        table: &QuotaTable,
-        slots: &[Slot],
-    ) -> FxHashMap<Slot, FxHashMap<QuotaId, Amount>> {
-        let mut stored: FxHashMap<_, FxHashMap<_, Amount>> =
-            slots.iter().map(|slot| (*slot, Default::default())).collect();
+    /// What the disk says that `slots` use. A read error is given time to pass.
+    async fn read_stored(&self, table: &QuotaTable, slots: &[Slot]) -> StoredUse {
+        let read_page = async |addrs: &Vec<BlockAddr>| {
+            let addr = |slot: Slot| addrs[usize::from(slot.0)];
+            let read = self.volume.read_scattered(slots.iter().copied().map(addr).collect()).await;
+            let page = async |slot: Slot| match read
+                .get(&addr(slot))
+                .filter(|it| it.is(BlockKind::Counters, slot))
+            {
+                Some(page) => Ok(page.clone()),
+                None => self.volume.read_block(addr(slot), BlockKind::Counters, slot.into()).await,
+            };
+            join_all(slots.iter().copied().map(page)).await
+        };
+        let mut stored: StoredUse = slots.iter().map(|slot| (*slot, Default::default())).collect();
         let mut has_gap = false;
         for (number, addrs) in table.pages.iter().enumerate() {
-            let (addr, mut unread) = (|slot: &Slot| addrs[usize::from(slot.0)], slots.to_vec());
-            for _ in 0..READS_MAX {
-                let read = self.volume.read_scattered(unread.iter().map(addr).collect()).await;
-                unread.retain(|slot| {
-                    let page = read.get(&addr(slot)).filter(|page| page.is(BlockKind::Counters, *slot));
-                    let Some(page) = page else { return true };
-                    let counters = table
-                        .quotas
-                        .keys()
-                        .filter(|id| id.page() == number)
-                        .map(|id| (*id, page.counter(*id)));
-                    for (label, amount) in counters.filter(|(_, amount)| *amount != Amount::ZERO) {
-                        let sums = stored.entry(*slot).or_default();
-                        table
-                            .around(Some(label))
-                            .for_each(|quota| *sums.entry(quota.id).or_default() += amount);
+            for (slot, page) in slots.iter().zip(read_page(addrs).await) {
+                has_gap |= page.is_err();
+                if page.as_ref().is_err_and(Error::is_unreadable) {
+                    tracing::error!(
+                        "block {} cannot be read; until it can, or `allmend fsck --repair` has run, trees with limits take no more",
+                        addrs[usize::from(slot.0)]
+                    );
+                }
+                for label in table.quotas.keys().filter(|id| id.page() == number) {
+                    let amount = page.as_ref().map_or(Amount::ZERO, |page| page.counter(*label));
+                    for quota in
+                        table.around(Some(*label)).take_while(|_| amount != Amount::ZERO || page.is_err())
+                    {
+                        let sum = stored.entry(*slot).or_default().entry(quota.id).or_default();
+                        sum.found += amount;
+                        sum.gap = worse(sum.gap.take(), page.as_ref().err().cloned());
                     }
-                    false
-                });
-            }
-            has_gap |= !unread.is_empty();
-            if let (Some(slot), None) = (unread.first(), self.volume.cluster.why_stopped()) {
-                tracing::error!(
-                    "block {} cannot be read, so quotas are miscounted until `allmend fsck --repair`",
-                    addr(slot)
-                );
+                }
             }
         }
         if has_gap {
@@ -380,6 +390,11 @@ impl Quotas {
             |quota| self.hearsay(quota).into_iter().map(move |(node, told)| ((node, quota), told.used));
         Answer { shares, hearsay: quotas.flat_map(hearsay).collect() }
     }
+}
+
+/// Of two gaps, one that may yet close.
+fn worse(one: Option<Error>, other: Option<Error>) -> Option<Error> {
+    one.into_iter().chain(other).min_by_key(Error::is_corrupt)
 }
 
 /// Whether `node` is suspected, dead or gone.

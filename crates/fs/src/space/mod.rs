@@ -80,6 +80,9 @@ pub(crate) trait Files {
     /// Frees some of the trash for a call that has been refused `blocks`. False if it has nothing to give. Not for rounds.
     fn give_up_trash(&self, blocks: Option<u64>) -> LocalBoxFuture<'_, Result<bool>>;
 
+    /// Tries again to read the quota file. False if this node still has no copy. Not for rounds.
+    fn has_read_quotas(&self) -> LocalBoxFuture<'_, bool>;
+
     /// Must precede work on these `orphans`. Says when it should next be called, unless space is short.
     fn prepare_sweep(&self, orphans: Vec<FileId>) -> LocalBoxFuture<'_, allmend_env::Instant>;
 

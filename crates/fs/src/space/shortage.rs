@@ -55,6 +55,12 @@ impl Allocator {
                     Box::pin(self.quotas.raise_allowance(quota, need)).await?;
                     continue;
                 }
+                Err(Error::NoPolicy) => {
+                    if !self.files()?.has_read_quotas().await {
+                        return Err(Error::NoPolicy);
+                    }
+                    continue;
+                }
                 Err(Error::Disk(DiskError::NoSpace)) if self.refusals.losses.get() == losses => {
                     was_refused = true;
                     if !Box::pin(self.may_get_room_from_trash()).await? && !space.forgo_extras() {

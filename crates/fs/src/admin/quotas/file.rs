@@ -54,7 +54,7 @@ impl Fs {
         match self.read_quotas().await {
             Err(error) if error.is_damage() => {
                 tracing::error!(
-                    "this node cannot read the quotas, so it adds nothing to their trees, and removes nothing that a trash might keep: {error}"
+                    "until this node can read the quotas, it adds nothing to their trees, and removes nothing that a trash might keep: {error}"
                 );
                 Ok(())
             }
@@ -64,14 +64,15 @@ impl Fs {
 
     /// Brings this node's copy of the quota file up to date, and returns it.
     pub(crate) async fn read_quotas(&self) -> Result<Rc<QuotaTable>> {
-        restart_if_void(async || {
+        let read = restart_if_void(async || {
             let Some(file) = self.find_quota_file().await? else { return Ok(()) };
             match self.shared(file).await {
                 Err(Error::Stale) => Err(self.diagnose(file).await),
                 locked => self.adopt_table(&locked?).await,
             }
-        })
-        .await?;
+        });
+        read.await.inspect_err(|error| self.quotas.note_failed_read(error))?;
+        self.quotas.commit_late_changes().await?;
         Ok(self.quotas.table())
     }
 
@@ -218,8 +219,8 @@ impl Fs {
         let (slot, mut own_pages) = (self.cluster.me().slot, Vec::new());
         for addr in pages.iter().skip(known.pages.len()).map(|addrs| addrs[usize::from(slot.0)]) {
             own_pages.push(match self.read_block(addr, BlockKind::Counters, slot.into()).await {
-                // It has been logged. The slot's share is lost until a repair, which is better than a node that cannot mount.
-                Err(error) if error.is_damage() => {
+                // It has been logged. The slot's share is lost until a repair, which is better than a node that cannot work.
+                Err(error) if error.is_corrupt() => {
                     Block::new(BlockKind::Counters, superblock.volume, addr, slot.into())
                 }
                 page => page?,

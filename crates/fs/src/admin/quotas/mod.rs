@@ -178,7 +178,7 @@ impl Fs {
             .quotas
             .values()
             .zip(used)
-            .filter(|(_, (used, is_estimated))| used.files == 0 && !is_estimated)
+            .filter(|(_, used)| used.exact().is_some_and(|used| used.files == 0))
             .map(|(quota, _)| *quota)
             .filter(|quota| !with_records.contains(&quota.id));
         for (quota, _) in self.look_at_tops(unused).await?.into_iter().filter(|(_, outer)| outer.is_none()) {

@@ -9,6 +9,7 @@ use allmend_format::{BLOCK_BYTES, FileId};
 use serde::{Deserialize, Serialize};
 
 use super::relabel::unless_deleted;
+use crate::certainty::Figure;
 use crate::{Error, Fs, Listed, Result};
 
 /// A directory that lies deeper is given no path.
@@ -30,7 +31,7 @@ pub struct QuotaReport {
     pub limits: Limits,
     /// What it holds. A deleted file counts until it has been freed.
     pub used: Amount,
-    /// Whether some node is silent, and counts with the use that it last told.
+    /// Whether some node is silent, and counts with the use that it last told, or some counters cannot be read.
     pub is_estimated: bool,
     /// What its tree's trash keeps, if it has one.
     pub trash: Option<Policy>,
@@ -92,11 +93,11 @@ impl Fs {
         self.report_with(self.root(), async |quotas| Ok(self.quotas.stored_use(quotas).await)).await
     }
 
-    /// `use_of` says what each of some quotas uses, and whether that is only an estimate.
+    /// `use_of` says what each of some quotas uses.
     async fn report_with(
         &self,
         dir: FileId,
-        use_of: impl AsyncFnOnce(&[QuotaId]) -> Result<Vec<(Amount, bool)>>,
+        use_of: impl AsyncFnOnce(&[QuotaId]) -> Result<Vec<Figure<Amount>>>,
     ) -> Result<Vec<QuotaReport>> {
         let (table, mut parents) = (self.read_quotas().await?, Parents::new());
         let above = self.line_above(dir, &mut parents).await?.ok_or(Error::NotFound)?;
@@ -120,9 +121,11 @@ impl Fs {
         }
         let names = self.names_of(found.iter().filter_map(|(_, line)| line.as_deref())).await?;
         let used = use_of(&found.iter().map(|(quota, _)| quota.id).collect::<Vec<_>>()).await?;
-        let reports =
-            found.into_iter().zip(used).filter(|((_, line), (used, _))| line.is_some() || used.files != 0);
-        let report = |((quota, line), (used, is_estimated)): ((&Quota, Option<Vec<FileId>>), _)| {
+        let reports = found
+            .into_iter()
+            .zip(used)
+            .filter(|((_, line), used)| line.is_some() || used.roughly().files != 0);
+        let report = |((quota, line), used): ((&Quota, Option<Vec<FileId>>), Figure<Amount>)| {
             let name = |dir: &FileId| names.get(dir).map_or("?", String::as_str);
             let is_here = quota.top == dir && line.is_some();
             let path = line.map(|line| {
@@ -134,8 +137,8 @@ impl Fs {
                 is_here,
                 state: quota.state,
                 limits: quota.limits,
-                used,
-                is_estimated,
+                used: used.roughly(),
+                is_estimated: used.exact().is_none(),
                 trash: quota.trash,
                 is_only_for_trash: quota.is_only_for_trash,
                 failure: self
