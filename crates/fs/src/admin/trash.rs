@@ -7,7 +7,6 @@ use allmend_format::trash::Policy;
 use allmend_format::{Feature, Features, FileId};
 use serde::{Deserialize, Serialize};
 
-use super::quotas::WaitFor;
 use crate::{Error, Fs, Result};
 
 /// A change of a tree's [`Policy`]. What is left out stays as it is, or gets its default.
@@ -39,9 +38,7 @@ impl Fs {
                 min_age_seconds: change.min_age_seconds.unwrap_or(old.min_age_seconds),
             });
         })
-        .await?;
-        // A node that is silent now must not come back and free what it should keep.
-        self.publish_quotas(WaitFor::All).await
+        .await
     }
 
     /// Takes the trash of `dir` away. What is in it is out of reach at once, and is freed in the background.

@@ -7,7 +7,6 @@
 use std::ops::ControlFlow;
 use std::rc::Rc;
 
-use allmend_cluster::Standing;
 use allmend_env::failpoint;
 use allmend_format::inode::FileKind;
 use allmend_format::item::{Mapping, XATTR_PLACE_KEYS, XATTRS};
@@ -30,14 +29,6 @@ use crate::{Error, Fs, Lock, Result};
 
 /// How many pages one transaction lays out, at the most.
 const LAYOUT_BLOCKS: u64 = 64;
-
-/// Whom to wait for, of the members that are told of a change.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum WaitFor {
-    All,
-    /// A silent node will hear of it if it comes back.
-    Living,
-}
 
 impl Fs {
     /// Answers other nodes, and reads the quotas. It must have ended before this node's first transaction.
@@ -146,18 +137,14 @@ impl Fs {
         self.with_space(write).await
     }
 
-    /// Has every other member read the quota file, and waits until they have.
-    pub(crate) async fn publish_quotas(&self, wait_for: WaitFor) -> Result<()> {
+    /// Has every other member read the quota file, and waits until each has or is gone. A silent one could otherwise come back,
+    /// and act on the old settings before it hears of the new.
+    pub(crate) async fn publish_quotas(&self) -> Result<()> {
         let cluster = &self.cluster;
         failpoint("fs.quota.before_telling").await;
         let tell = async |node: NodeId| {
-            let mut views = cluster.views();
-            let is_excused = |standing: Standing| wait_for == WaitFor::Living && standing.is_silent();
-            tokio::select! {
-                biased;
-                has_read = self.ask(node, QUOTAS_CHANGED, &()) => unless_gone(has_read).is_ok_and(|it| it != Some(false)),
-                _ = views.wait_for(|view| view.standing(node).is_none_or(is_excused)) => true,
-            }
+            let has_read = self.unless_unrecoverable(node, self.ask(node, QUOTAS_CHANGED, &())).await;
+            has_read.and_then(unless_gone).is_ok_and(|it| it != Some(false))
         };
         let tell_all = async {
             let view = cluster.read_view_number().await.map_err(|_| Error::NotPublished)?;

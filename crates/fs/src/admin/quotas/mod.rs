@@ -18,7 +18,6 @@ use allmend_locks::Mode;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::file::WaitFor;
 pub(crate) use self::relabel::unless_deleted;
 pub use self::report::{QuotaReport, Statfs};
 use crate::quota::{QuotaTable, Relabelling};
@@ -166,7 +165,7 @@ impl Fs {
             self.quotas.walk_failure.take();
             self.quotas.has_work.notify_one();
         }
-        self.publish_quotas(WaitFor::Living).await
+        self.publish_quotas().await
     }
 
     /// Deletes the records of the quotas that have no tree, file or record any more, which frees their numbers.
@@ -248,17 +247,18 @@ impl Fs {
             return Ok(false);
         };
         if let Some(walk) = self.read_quotas().await?.walk() {
-            self.publish_quotas(WaitFor::All).await?;
+            self.publish_quotas().await?;
             self.relabel_tree(walk).await?;
             failpoint("fs.quota.before_finishing").await;
             self.finish_walk(walk).await?;
             env::spawn(self.strong().relabel_all_unnamed());
-            self.publish_quotas(WaitFor::Living).await?;
+            self.publish_quotas().await?;
         }
         Ok(true)
     }
 
-    /// Records where the quotas within a relabelled tree now lie, and then that the walk is over.
+    /// Records where the quotas within a relabelled tree now lie, and then that the walk is over. Commands return on that
+    /// mark, so every member must know the rest before it is set.
     async fn finish_walk(&self, walk: Relabelling) -> Result<()> {
         let table = self.read_quotas().await?;
         let neighbours =
@@ -268,6 +268,7 @@ impl Fs {
                 self.update_quota(quota.id, |quota| quota.outer = walk.new).await?;
             }
         }
+        self.publish_quotas().await?;
         let state = if walk.new == Some(walk.quota) { QuotaState::Active } else { QuotaState::Retired };
         self.update_quota(walk.quota, |quota| quota.state = state).await
     }
@@ -275,7 +276,7 @@ impl Fs {
     /// Records that the empty tree of the quota `inner` is about to lie in that of `outer`.
     pub(crate) async fn nest_quota(&self, inner: QuotaId, outer: Option<QuotaId>) -> Result<()> {
         self.update_quota(inner, |quota| quota.outer = outer).await?;
-        self.publish_quotas(WaitFor::Living).await
+        self.publish_quotas().await
     }
 
     async fn update_quota(&self, id: QuotaId, change: impl Fn(&mut Quota)) -> Result<()> {
