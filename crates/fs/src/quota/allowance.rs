@@ -44,8 +44,10 @@ const PROMISE: Duration = Duration::from_millis(100);
 /// How often a call asks again while a node is silent.
 const SILENCE_POLL: Duration = Duration::from_millis(100);
 
-/// How long a call waits for deleted files while none is freed, and how often it looks.
-const FREEING_PATIENCE: Duration = Duration::from_secs(5);
+/// A call waits for deleted files for as long as they take, unless they may be waiting for it: the kernel gives no file back
+/// while a call holds one of its pages. So it gives up if none has been freed, and a recall has been stuck, for this long.
+const STUCK: Duration = Duration::from_secs(5);
+/// How often it looks.
 const FREEING_POLL: Duration = Duration::from_millis(20);
 
 /// Pauses between polls are in units of this times the number of members, which bounds the polls that a node must answer.
@@ -70,6 +72,8 @@ pub(super) struct Account {
     raise: Option<Raise>,
     /// What the last poll found to be left under the limit.
     pub(super) room: Amount,
+    /// The same once deleted files have been freed.
+    room_to_come: Amount,
     /// When the last poll that ended in a refusal began, and when it ended.
     refusal: Option<(Instant, Instant)>,
     pub(super) stores: Stores,
@@ -114,6 +118,7 @@ impl Account {
             promised: (Amount::ZERO, Instant::ZERO),
             raise: None,
             room: limit,
+            room_to_come: limit,
             refusal: None,
             stores: Stores::default(),
             turn: Arc::default(),
@@ -169,6 +174,7 @@ impl Account {
         // The quota has changed since the poll began.
         let Some(Raise { ceiling: sought, need }) = self.raise.take() else { return Verdict::Contended };
         self.room = self.limit - (others.used + self.used);
+        self.room_to_come = self.room + others.dying + self.dying;
         let wanted = self.used + need + self.fair_allowance(nodes);
         self.ceiling = self.ceiling.max(sought.min(wanted).min(self.limit - others.ceiling));
         self.allowance = (self.ceiling.min(wanted) - self.used - need).max(Amount::ZERO);
@@ -181,7 +187,7 @@ impl Account {
             Verdict::Contended
         } else if others.is_estimated {
             Verdict::Unsure
-        } else if covers(self.room + others.dying + self.dying, need) {
+        } else if covers(self.room_to_come, need) {
             Verdict::Freeing
         } else {
             Verdict::Refused
@@ -266,7 +272,8 @@ impl Quotas {
         let came = env::now();
         let Some(turn) = self.with_account(quota, |account| account.turn.clone()) else { return Ok(()) };
         let _turn = turn.lock().await;
-        let state = self.with_account(quota, |account| (account.spare(), account.room, account.refusal));
+        let state =
+            self.with_account(quota, |account| (account.spare(), account.room_to_come, account.refusal));
         match state {
             None => return Ok(()),
             Some((spare, ..)) if covers(spare, need) => return Ok(()),
@@ -285,7 +292,8 @@ impl Quotas {
             let verdict = self.try_raise(quota, need, tries > 0).await?;
             let room = self.with_account(quota, |account| account.room).unwrap_or_default().min(need);
             let best = most.map_or(room, |most: Amount| most.max(room));
-            if most.replace(best) != Some(best) || matches!(verdict, Verdict::Unsure) {
+            let is_disk_away = self.volume.cluster.lease_end() <= env::now();
+            if most.replace(best) != Some(best) || is_disk_away || matches!(verdict, Verdict::Unsure) {
                 hoped = env::now();
             }
             match verdict {
@@ -308,7 +316,7 @@ impl Quotas {
                 Verdict::Contended => {
                     env::sleep(self.pause() * tries.min(8) * (env::random() % 16) as u32 / 16).await;
                 }
-                Verdict::Freeing if hoped.elapsed() < FREEING_PATIENCE => {
+                Verdict::Freeing if hoped.elapsed().min(self.longest_recall()) < STUCK => {
                     env::reached("a call waited for deleted files to leave a quota");
                     env::sleep(FREEING_POLL.max(self.pause()) * tries.min(1)).await;
                 }
@@ -372,6 +380,10 @@ impl Quotas {
     /// `None` if the quota is gone.
     pub(super) fn with_account<T>(&self, quota: QuotaId, work: impl FnOnce(&mut Account) -> T) -> Option<T> {
         self.accounts.borrow_mut().get(quota).map(work)
+    }
+
+    fn longest_recall(&self) -> Duration {
+        self.sweep.upgrade().map_or(Duration::MAX, |sweep| sweep.longest_recall())
     }
 
     fn nodes(&self) -> u32 {

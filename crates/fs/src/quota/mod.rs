@@ -17,6 +17,7 @@ mod table;
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use allmend_format::inode::Inode;
 use allmend_format::quota::{Amount, Limits, Quota, QuotaId};
@@ -53,6 +54,9 @@ pub(crate) struct Quotas {
 pub(crate) trait Sweep {
     /// Has `file` freed as soon as it can be, since somebody is waiting for its space.
     fn hurry(&self, file: FileId);
+
+    /// For how long this node has been trying to get some file back from its kernel.
+    fn longest_recall(&self) -> Duration;
 }
 
 impl Quotas {

@@ -2,7 +2,7 @@
 //!
 //! **A round of calling in space waits for no file's lock.** To give a lock up, a node writes its mapped pages back, and
 //! those may be waiting for that very round. So a round works only on the files whose locks it can have at once. It
-//! leaves each of the others to a task of its own, and reports how many rounds the oldest of those has lasted. No call
+//! leaves each of the others to a task of its own, as it does a file that takes long to free, and reports how many rounds the oldest of those has lasted. No call
 //! is refused while a wait that it has seen begin may still bring space.
 //!
 //! The exception is a call that may itself be what those tasks wait for: its node has been trying to get a file back
@@ -10,8 +10,9 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use allmend_env as env;
+use allmend_env::{self as env, Instant};
 use allmend_format::FileId;
 use allmend_locks::Key;
 use tokio::sync::Notify;
@@ -36,9 +37,15 @@ pub(crate) struct LockWaits {
     /// How many rounds this node has reported to.
     round: Cell<u64>,
     waits: RefCell<BTreeMap<(FileId, Prize), u64>>,
-    /// With each, whether a page of the file has been refused since.
-    recalls: RefCell<BTreeMap<FileId, (u64, bool)>>,
+    recalls: RefCell<BTreeMap<FileId, Recall>>,
     ended: Notify,
+}
+
+struct Recall {
+    round: u64,
+    began: Instant,
+    /// Whether a page of the file has been refused since.
+    was_refused: bool,
 }
 
 impl LockWaits {
@@ -52,7 +59,11 @@ impl LockWaits {
     }
 
     pub(super) fn has_stuck_recall(&self) -> bool {
-        self.recalls.borrow().values().any(|(began, _)| self.rounds_since(*began) >= STUCK_ROUNDS)
+        self.recalls.borrow().values().any(|recall| self.rounds_since(recall.round) >= STUCK_ROUNDS)
+    }
+
+    pub(super) fn longest_recall(&self) -> Duration {
+        self.recalls.borrow().values().map(|recall| recall.began.elapsed()).max().unwrap_or_default()
     }
 
     fn rounds_since(&self, round: u64) -> u32 {
@@ -61,6 +72,13 @@ impl LockWaits {
 
     pub(super) fn is_awaited(&self, file: FileId, prize: Prize) -> bool {
         self.waits.borrow().contains_key(&(file, prize))
+    }
+
+    /// Returns once no task is out for this `prize`.
+    pub(super) async fn outlast(&self, file: FileId, prize: Prize) {
+        while self.is_awaited(file, prize) {
+            self.ended.notified().await;
+        }
     }
 
     /// Returns once the waits that are under way now have ended.
@@ -82,22 +100,24 @@ impl LockWaits {
 
     /// Runs `recall`, which takes `file` back from the kernel.
     pub async fn recalling(&self, file: FileId, recall: impl Future<Output = ()>) {
-        self.recalls.borrow_mut().insert(file, (self.round.get(), false));
+        self.recalls
+            .borrow_mut()
+            .insert(file, Recall { round: self.round.get(), began: env::now(), was_refused: false });
         recall.await;
         self.recalls.borrow_mut().remove(&file);
     }
 
     /// Notes that the volume had no room for a mapped page of `file`.
     pub fn note_refused_page(&self, file: FileId) {
-        self.recalls.borrow_mut().entry(file).and_modify(|(_, was_refused)| {
+        self.recalls.borrow_mut().entry(file).and_modify(|recall| {
             env::reached("a full volume refused a page of a file that was being recalled");
-            *was_refused = true;
+            recall.was_refused = true;
         });
     }
 
     /// Whether `file` is being recalled, and has already had a page refused in that.
     pub fn has_refused_page(&self, file: FileId) -> bool {
-        self.recalls.borrow().get(&file).is_some_and(|(_, was_refused)| *was_refused)
+        self.recalls.borrow().get(&file).is_some_and(|recall| recall.was_refused)
     }
 }
 

@@ -4,7 +4,8 @@
 //! A sweep frees it later, once no node has it open, in a chain of small transactions. The listing
 //! goes in the last of them, so a crash anywhere leaves the rest of the work on the disk.
 //!
-//! Rounds of calling in space wait for sweeps, so a sweep waits for no file's lock (see `lock_waits`).
+//! Rounds of calling in space wait for sweeps, so a sweep waits for no file's lock (see `lock_waits`). Nor does it
+//! do more than a *slice* of any file's work. It leaves the rest to a task, as it leaves a file whose lock is away.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -43,6 +44,12 @@ const ROUND: Duration = Duration::from_millis(50);
 /// How many files are worked on side by side.
 const SWEEP_WIDTH: usize = 32;
 
+/// How many transactions a file gets before others have their turn.
+const SLICE_STEPS: usize = 4;
+
+/// How many files an ordinary sweep takes, so that one which is hurried soon has its turn.
+const SWEEP_FILES_MAX: usize = 2048;
+
 /// When each orphan in this node's ledger is next looked at, and how long it waited for that.
 pub(crate) struct Orphans {
     queue: RefCell<BTreeMap<(Instant, FileId), Duration>>,
@@ -58,7 +65,7 @@ pub(crate) struct Orphans {
     nameless: RefCell<FxHashSet<FileId>>,
     /// Those that are kept only because some node may have them open, though none has said so.
     in_doubt: RefCell<FxHashSet<FileId>>,
-    /// Admits the tasks that fetch the locks which a sweep did not have.
+    /// Admits the tasks that do what a sweep has left to them, for a slice each.
     fetches: Semaphore,
     pub spared: Spared,
     pub unanswered: Unanswered,
@@ -98,7 +105,11 @@ impl Orphans {
 
     /// Has the sweep look at `file` after `wait`.
     pub fn schedule(&self, file: FileId, wait: Duration) {
-        let (key, mut queue) = ((env::now() + wait, file), self.queue.borrow_mut());
+        self.schedule_at(file, env::now() + wait, wait);
+    }
+
+    fn schedule_at(&self, file: FileId, due: Instant, wait: Duration) {
+        let (key, mut queue) = ((due, file), self.queue.borrow_mut());
         if queue.first_key_value().is_none_or(|(first, _)| key < *first) {
             self.listed.notify_one();
         }
@@ -182,11 +193,25 @@ pub(crate) enum Outcome {
     Away,
 }
 
+/// How a sweep ended.
+struct Swept {
+    /// The orphans that it had to leave.
+    left: Vec<FileId>,
+    /// Those that it has handed to tasks.
+    away: Vec<FileId>,
+    /// Whether more may be due.
+    is_cut_short: bool,
+}
+
 impl Sweep for Allocator {
     fn hurry(&self, file: FileId) {
         self.orphans.spared.yield_to_quota(file);
         self.orphans.unanswered.give_up(file);
-        self.orphans.schedule(file, Duration::ZERO);
+        self.orphans.schedule_at(file, Instant::ZERO, Duration::ZERO);
+    }
+
+    fn longest_recall(&self) -> Duration {
+        self.lock_waits.longest_recall()
     }
 }
 
@@ -199,9 +224,11 @@ impl Allocator {
                 None => self.orphans.listed.notified().await,
                 Some(Duration::ZERO) => {
                     let Some(turn) = self.background_turn() else { return };
-                    self.sweep(Duration::ZERO).await;
+                    let is_cut_short = self.sweep(Duration::ZERO, SWEEP_FILES_MAX).await.is_cut_short;
                     drop(turn);
-                    env::sleep_until(self.orphans.pause_until.get().max(env::now() + ROUND)).await;
+                    if !is_cut_short {
+                        env::sleep_until(self.orphans.pause_until.get().max(env::now() + ROUND)).await;
+                    }
                 }
                 Some(wait) => env::pause_for(wait, self.orphans.listed.notified()).await,
             }
@@ -209,10 +236,11 @@ impl Allocator {
     }
 
     /// Works off every orphan now, without grace, and says which it had to leave. Unless `busy` says to skip
-    /// them, it waits for the tasks that fetch locks.
+    /// them, it waits for the tasks that it leaves work to.
     pub(super) async fn sweep_all(&self, busy: Busy) -> Vec<FileId> {
         // The work is the node's, though a call may have begun it.
-        let (mut left, away) = Interrupt::default().scope(self.sweep(RETRY_MAX)).await;
+        let Swept { mut left, away, .. } =
+            Interrupt::default().scope(self.sweep(RETRY_MAX, usize::MAX)).await;
         if busy != Busy::Skip {
             self.lock_waits.outlast_current().await;
             // A task gives up on a silent node's lock, but that will come.
@@ -226,7 +254,12 @@ impl Allocator {
 
     /// Works off the orphans that are due, without waiting for the next sweep.
     pub(crate) async fn sweep_due(&self) {
-        self.sweep(Duration::ZERO).await;
+        self.sweep(Duration::ZERO, usize::MAX).await;
+    }
+
+    /// Waits for the task to which a sweep has left `file`, if there is one.
+    pub(crate) async fn outlast_freeing(&self, file: FileId) {
+        self.lock_waits.outlast(file, Prize::Orphan).await;
     }
 
     /// The orphans that may be waiting for more than to be closed.
@@ -244,20 +277,22 @@ impl Allocator {
         self.sweep_all(Busy::Skip).await;
     }
 
-    /// Looks at the orphans that are due within `horizon`. Says which it had to leave, and which others it has
-    /// handed to tasks.
-    async fn sweep(&self, horizon: Duration) -> (Vec<FileId>, Vec<FileId>) {
+    /// Looks at the orphans that are due within `horizon`, up to `files_max`.
+    async fn sweep(&self, horizon: Duration, files_max: usize) -> Swept {
         let _turn = self.orphans.turn.lock().await;
         let due_by = env::now() + horizon;
         let mut seen = FxHashSet::default();
-        let due: Vec<_> =
-            std::iter::from_fn(|| self.orphans.pop(due_by)).filter(|(file, _)| seen.insert(*file)).collect();
+        let due: Vec<_> = std::iter::from_fn(|| self.orphans.pop(due_by))
+            .filter(|(file, _)| seen.insert(*file))
+            .take(files_max)
+            .collect();
+        let is_cut_short = due.len() == files_max;
         if let Some(files) = self.files().ok().filter(|_| !due.is_empty()) {
             self.orphans.pause_until.set(files.prepare_sweep(due.iter().map(|it| it.0).collect()).await);
         }
         let away = RefCell::new(Vec::new());
         let work = futures::stream::iter(due).map(async |(file, waited)| match self.look_at(file).await {
-            Ok(Outcome::Away) => {
+            Ok(Outcome::Away | Outcome::Progress) => {
                 self.fetch_and_work_off(file, waited);
                 away.borrow_mut().push(file);
                 None
@@ -272,7 +307,7 @@ impl Allocator {
             all
         };
         let left = without_file_locks(work.buffer_unordered(SWEEP_WIDTH).fold(Vec::new(), gather)).await;
-        (left, away.take())
+        Swept { left, away: away.take(), is_cut_short }
     }
 
     /// Does what can be done for an orphan without waiting for its lock.
@@ -290,10 +325,12 @@ impl Allocator {
         }
         let allocator = self.strong();
         self.leave_to_task(file, Prize::Orphan, async move {
-            let _permit = allocator.orphans.fetches.acquire().await;
-            let outcome = allocator
-                .work_off(file, || allocator.lock_unless(Busy::WaitForLiving, Lock::File(file)))
-                .await;
+            let lock = || allocator.lock_unless(Busy::WaitForLiving, Lock::File(file));
+            let mut outcome = Ok(Outcome::Progress);
+            while let Ok(Outcome::Progress) = outcome {
+                let _permit = allocator.orphans.fetches.acquire().await;
+                outcome = allocator.work_off(file, lock).await;
+            }
             allocator.note_outcome(file, waited, outcome);
         });
     }
@@ -302,7 +339,7 @@ impl Allocator {
     fn note_outcome(&self, file: FileId, waited: Duration, outcome: Result<Outcome>) -> bool {
         let is_left = !matches!(outcome, Ok(Outcome::Done));
         // Whoever waits for its part of a quota is about to get that.
-        if !matches!(outcome, Ok(Outcome::Unfiled | Outcome::Reprieved)) {
+        if !matches!(outcome, Ok(Outcome::Unfiled | Outcome::Reprieved | Outcome::Away)) {
             match outcome {
                 Ok(Outcome::InDoubt) if self.orphans.would_yield_to_quota(file) => {
                     self.quotas.left_until_hurried(file)
@@ -331,9 +368,13 @@ impl Allocator {
         is_left
     }
 
-    /// Does all that is left to do for one orphan, taking its `lock` afresh for each transaction.
+    /// Does a slice of what is left to do for one orphan, taking its `lock` afresh for each transaction.
     async fn work_off(&self, file: FileId, lock: impl AsyncFn() -> Result<Option<Guard>>) -> Result<Outcome> {
+        let mut steps = 0..SLICE_STEPS;
         while self.ledger.borrow().lists(file) {
+            if steps.next().is_none() {
+                return Ok(Outcome::Progress);
+            }
             self.room_to_free().await?;
             let Some(guard) = lock().await? else { return Ok(Outcome::Away) };
             match self.files()?.work_off(file, guard).await {

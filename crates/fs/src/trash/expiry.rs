@@ -3,6 +3,7 @@
 //! Each node expires its own bin, and the first active member those of the slots that nobody has. A record is due only by a
 //! policy and a clock that were read after it.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -133,13 +134,13 @@ impl Fs {
 
     /// Expires those of `records` that it can, and frees their files. False if that was none.
     pub(super) async fn expire(&self, records: Vec<Record>) -> Result<bool> {
-        let pace = Pace::default();
+        let (pace, listed) = (Pace::default(), RefCell::default());
         let expire = async |record: Record| {
             pace.step().await;
-            let mut outcome = self.expire_record(&record).await;
+            let mut outcome = self.expire_record(&record, &listed).await;
             if let Err(Error::Crowded(_)) = outcome {
                 self.sweep_due().await;
-                outcome = self.expire_record(&record).await;
+                outcome = self.expire_record(&record, &listed).await;
             }
             match outcome {
                 Err(error) if error.is_damage() || matches!(error, Error::Crowded(_)) => Ok(false),
@@ -152,11 +153,15 @@ impl Fs {
         if has_expired {
             self.sweep_due().await;
         }
+        // Until then their space would be missed, and more would give way for it.
+        for file in listed.take() {
+            self.outlast_freeing(file).await;
+        }
         Ok(has_expired)
     }
 
-    /// False if the record stays, because its file is not to be had.
-    async fn expire_record(&self, record: &Record) -> Result<bool> {
+    /// False if the record stays, because its file is not to be had. A file that is now to be freed is added to `listed`.
+    async fn expire_record(&self, record: &Record, listed: &RefCell<Vec<FileId>>) -> Result<bool> {
         self.room_to_free().await?;
         self.fetch_bin(record.bin).await?;
         let file = record.removal.file;
@@ -178,6 +183,7 @@ impl Fs {
         self.commit(edits).await?;
         if is_listed {
             self.orphans.schedule(file, Duration::ZERO);
+            listed.borrow_mut().push(file);
         } else if record.removal.blocks > 0 {
             self.trash
                 .being_freed

@@ -138,7 +138,12 @@ impl Fs {
             match self.with_space(async |space| self.file_one_note(file, if_busy, space).await).await {
                 Ok(true) => {}
                 Ok(false) | Err(Error::Stale) => return Ok(()),
-                Err(error) => return if error.is_damage() { Ok(()) } else { Err(error) },
+                Err(error) if error.is_damage() => {
+                    // The note stays, and so does the file. No call is to wait for its part of a quota.
+                    self.quotas.swept(file);
+                    return Ok(());
+                }
+                Err(error) => return Err(error),
             }
         };
         // No call's future may be dropped half way, so a failure waits for the others.
