@@ -69,6 +69,7 @@ impl Fs {
         let (file, fields) = (locked.id, locked.fields());
         let space = Reservation::empty(&self.pool);
         let mut edit = Edit::new(self, locked, &space);
+        edit.is_owed = self.ledger.borrow().is_overfull();
         let (mut access, mut last) = (None, None);
         if fields.has(Flag::Trimming) {
             edit.finish_trimming(locked).await?;

@@ -200,7 +200,7 @@ impl Allocator {
                 }
                 Entry::Orphan(file) => {
                     other.unlist(file);
-                    self.orphans.spared.note_open(file);
+                    self.orphans.inherit(file);
                     self.orphans.list(&mut own, file, None);
                 }
             }
@@ -218,7 +218,7 @@ impl Allocator {
             match entry {
                 Entry::Space(extent) => self.pool.add(extent),
                 Entry::Orphan(file) => {
-                    self.orphans.spared.note_open(file);
+                    self.orphans.inherit(file);
                     self.orphans.schedule(file, Duration::ZERO);
                 }
             }
@@ -228,6 +228,6 @@ impl Allocator {
         }
         self.ledger.replace(ledger);
         self.pool.stirred.notify_one();
-        Ok(())
+        self.clear_cells_for_sweep().await
     }
 }

@@ -14,6 +14,7 @@ mod ledger;
 mod lock_waits;
 mod mapped;
 mod orphan;
+mod overfull;
 mod pool;
 mod ration;
 mod reclaim;

@@ -65,6 +65,10 @@ pub(crate) struct Orphans {
     nameless: RefCell<FxHashSet<FileId>>,
     /// Those that are kept only because some node may have them open, though none has said so.
     in_doubt: RefCell<FxHashSet<FileId>>,
+    /// Those that have come with a ledger, and have not been looked at. They take none of the room of this node's own calls.
+    inherited: RefCell<FxHashSet<FileId>>,
+    /// See `overfull`.
+    pub(super) crowded_out: RefCell<Vec<FileId>>,
     /// Admits the tasks that do what a sweep has left to them, for a slice each.
     fetches: Semaphore,
     pub spared: Spared,
@@ -84,6 +88,8 @@ impl Default for Orphans {
             left,
             nameless,
             in_doubt,
+            inherited: RefCell::default(),
+            crowded_out: RefCell::default(),
             spared,
             unanswered: Unanswered::default(),
             reprieves,
@@ -140,6 +146,16 @@ impl Orphans {
         if is_only_nameless(fields) {
             self.note_nameless(file);
         }
+    }
+
+    /// Notes that `file` comes from another owner's ledger.
+    pub(super) fn inherit(&self, file: FileId) {
+        self.spared.note_open(file);
+        self.inherited.borrow_mut().insert(file);
+    }
+
+    pub(super) fn inherited(&self) -> usize {
+        self.inherited.borrow().len()
     }
 
     pub(super) fn left_by_last_sweep(&self) -> usize {
@@ -307,6 +323,8 @@ impl Allocator {
             all
         };
         let left = without_file_locks(work.buffer_unordered(SWEEP_WIDTH).fold(Vec::new(), gather)).await;
+        // It fails only if the node has stopped.
+        _ = self.list_crowded_out().await;
         Swept { left, away: away.take(), is_cut_short }
     }
 
@@ -338,6 +356,7 @@ impl Allocator {
     /// Has an orphan that is left looked at again, after a longer wait. Says whether it is left.
     fn note_outcome(&self, file: FileId, waited: Duration, outcome: Result<Outcome>) -> bool {
         let is_left = !matches!(outcome, Ok(Outcome::Done));
+        self.orphans.inherited.borrow_mut().remove(&file);
         // Whoever waits for its part of a quota is about to get that.
         if !matches!(outcome, Ok(Outcome::Unfiled | Outcome::Reprieved | Outcome::Away)) {
             match outcome {
@@ -375,14 +394,18 @@ impl Allocator {
             if steps.next().is_none() {
                 return Ok(Outcome::Progress);
             }
-            self.room_to_free().await?;
+            if !self.ledger.borrow().is_overfull() {
+                self.room_to_free().await?;
+            }
             let Some(guard) = lock().await? else { return Ok(Outcome::Away) };
             match self.files()?.work_off(file, guard).await {
                 Ok(Outcome::Progress) | Err(Error::Crowded(_)) => env::yield_now().await,
                 Ok(Outcome::Reprieved) if self.orphans.reprieves.outlast(file).await => {}
                 // Either another slot listed it too and has deleted it, or it is damaged and is left to
                 // fsck.
-                Err(Error::Stale | Error::Corrupt { .. }) => self.drop_listing(file).await?,
+                Err(Error::Stale | Error::Corrupt { .. }) => {
+                    self.change_listing(|ledger| ledger.unlist(file)).await?
+                }
                 other => return other,
             }
         }
@@ -394,11 +417,11 @@ impl Allocator {
         Ok(self.files()?.is_open(file) || self.locks.seems_pinned_elsewhere(Lock::File(file).key()).await?)
     }
 
-    /// Takes `file` off this node's list of orphans, without touching the file.
-    async fn drop_listing(&self, file: FileId) -> Result<()> {
+    /// Changes this node's list of orphans, without touching any file.
+    pub(super) async fn change_listing(&self, change: impl FnOnce(&mut Ledger)) -> Result<()> {
         let room = self.journal.room().await?;
         let (mut ledger, mut changes) = (self.ledger.borrow_mut(), Vec::new());
-        ledger.unlist(file);
+        change(&mut ledger);
         ledger.drain_changes(&mut changes);
         if !changes.is_empty() {
             self.journal.append(room, changes);

@@ -59,6 +59,11 @@ impl Ledger {
             || self.len() > self.share(ENTRIES_AT_START_MAX)
     }
 
+    /// Whether it has so many orphans that only a sweep can make room (see `overfull`).
+    pub(crate) fn is_overfull(&self) -> bool {
+        self.orphans() > self.share(ORPHANS_MAX)
+    }
+
     /// Whether a trade may bring more extents, and still leave the calls that wanted them room to commit.
     pub(super) fn may_borrow(&self) -> bool {
         self.extents() <= self.share(EXTENTS_TO_BORROW_MAX) && self.len() <= self.share(ENTRIES_TO_BORROW_MAX)
@@ -67,7 +72,7 @@ impl Ledger {
     /// How many orphans it takes to turn back a call that would list another.
     fn orphans_max(&self, orphans: &Orphans) -> usize {
         let beside_the_rest = orphans.left_by_last_sweep() + self.share(PASSING_ORPHANS_MIN);
-        beside_the_rest.clamp(self.share(OPEN_ORPHANS_MAX), self.share(ORPHANS_MAX))
+        (beside_the_rest.max(self.share(OPEN_ORPHANS_MAX)) + orphans.inherited()).min(self.share(ORPHANS_MAX))
     }
 
     /// Whether a call is to be turned back, if so many `orphans` are listed. A user never gets more open ones than he
@@ -167,7 +172,8 @@ impl Allocator {
     /// Gives the pool's smallest pieces back, or else lets a little time pass. It waits for no cluster lock.
     pub(crate) async fn shed_fragments(&self) -> Result<()> {
         self.end_quarantine().await?;
-        if self.give_back(Busy::Skip, self.pool.surplus(u64::MAX, FRAGMENTS_MAX / 2)).await? == 0 {
+        let kept = if self.ledger.borrow().is_overfull() { 0 } else { FRAGMENTS_MAX / 2 };
+        if self.give_back(Busy::Skip, self.pool.surplus(u64::MAX, kept)).await? == 0 {
             env::sleep(PAUSE).await;
             self.cluster.lease().await?;
         }
