@@ -230,18 +230,21 @@ impl Search<'_> {
         let around = table.around(fields.handed_down()).map(|quota| quota.id).chain(fields.trash_below.get());
         let around = Vec::from_iter(around);
         self.finds.is_below.insert(deepest, is_whole);
+        let with_records = fs.trees_with_records().await?;
         for quota in table.quotas.values().filter(|quota| quota.trash.is_some()) {
-            let is_live = matches!(self.locate(quota.top).await?, Whereabouts::In(_));
-            let is_kept = !is_live && self.locate(quota.top).await? != Whereabouts::Gone;
-            if around.contains(&quota.id)
-                || is_kept
-                || is_live && self.lies_below(quota.top, quota.id).await?
-            {
-                self.finds.trees.insert(quota.id, quota.top);
-            }
+            let top = match self.locate(quota.top).await? {
+                // A repair can lose the top and keep the records. Those of the top itself are then shown in the root.
+                Whereabouts::Gone if with_records.found.contains(&quota.id) || with_records.gap.is_some() => {
+                    fs.root()
+                }
+                _ if around.contains(&quota.id) => quota.top,
+                Whereabouts::RemovedFrom(_) | Whereabouts::Damaged => quota.top,
+                Whereabouts::In(_) if self.lies_below(quota.top, quota.id).await? => quota.top,
+                Whereabouts::In(_) | Whereabouts::Gone => continue,
+            };
+            self.finds.trees.insert(quota.id, top);
         }
-        let lost =
-            fs.trees_with_records().await?.found.into_iter().filter(|tree| !table.quotas.contains_key(tree));
+        let lost = with_records.found.into_iter().filter(|tree| !table.quotas.contains_key(tree));
         self.finds.trees.extend(lost.map(|tree| (tree, fs.root())));
         *self.finds = Finds { trees: std::mem::take(&mut self.finds.trees), ..Finds::default() };
         Ok(())
