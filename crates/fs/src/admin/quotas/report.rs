@@ -12,8 +12,9 @@ use super::relabel::unless_deleted;
 use crate::certainty::Figure;
 use crate::{Error, Fs, Listed, Result};
 
-/// A directory that lies deeper is given no path.
+/// Users decide how deep a quota's directory lies. A path leaves out the first names if it would have more, or more bytes.
 const DEPTH_MAX: usize = 2048;
+const PATH_BYTES_MAX: usize = 4096;
 
 /// One quota, and its use with that of the quotas within it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,7 +22,7 @@ pub struct QuotaReport {
     /// Its number.
     pub id: QuotaId,
     /// Its directory, from the volume's root. `None` if that or the quota has been removed, and some files are still
-    /// charged to it. A `?` stands for names that cannot be read.
+    /// charged to it. A `?` stands for names that cannot be read, or that would make it too long.
     pub path: Option<String>,
     /// Whether it is on the very directory that was asked about.
     pub is_here: bool,
@@ -128,9 +129,7 @@ impl Fs {
         let report = |((quota, line), used): ((&Quota, Option<Vec<FileId>>), Figure<Amount>)| {
             let name = |dir: &FileId| names.get(dir).map_or("?", String::as_str);
             let is_here = quota.top == dir && line.is_some();
-            let path = line.map(|line| {
-                format!("/{}", line.iter().rev().skip(1).map(name).collect::<Vec<_>>().join("/"))
-            });
+            let path = line.map(|line| path_of(line[..line.len() - 1].iter().map(name)));
             QuotaReport {
                 id: quota.id,
                 path,
@@ -196,7 +195,7 @@ impl Fs {
         Ok(self.line_above(quota.top, &mut Parents::new()).await?.is_some_and(|line| line.contains(&dir)))
     }
 
-    /// `dir` and the directories above it, up to the root. `None` if it has been removed.
+    /// `dir` and the directories above it, up to the root, which always comes last. `None` if it has been removed.
     async fn line_above(&self, dir: FileId, parents: &mut Parents) -> Result<Option<Vec<FileId>>> {
         let (mut line, mut at) = (vec![dir], dir);
         while at != self.root() {
@@ -204,9 +203,9 @@ impl Fs {
                 let fields = unless_gone(self.live_directory(at).await)?;
                 unknown.insert(fields.map(|fields| fields.parent));
             }
-            let Some(parent) = parents[&at].filter(|_| line.len() <= DEPTH_MAX) else { return Ok(None) };
-            line.push(parent);
-            at = parent;
+            let Some(parent) = parents[&at] else { return Ok(None) };
+            at = if line.len() <= DEPTH_MAX { parent } else { self.root() };
+            line.push(at);
         }
         Ok(Some(line))
     }
@@ -231,6 +230,21 @@ impl Fs {
         }
         Ok(names)
     }
+}
+
+/// The path that has these `names`, which begin with the last.
+fn path_of<'a>(names: impl Iterator<Item = &'a str>) -> String {
+    let (mut shown, mut bytes) = (Vec::new(), 0);
+    for name in names {
+        bytes += name.len() + 1;
+        if bytes > PATH_BYTES_MAX {
+            shown.push("?");
+            break;
+        }
+        shown.push(name);
+    }
+    shown.reverse();
+    format!("/{}", shown.join("/"))
 }
 
 /// `None` for a file that has been deleted or is corrupt. A report does without it.
