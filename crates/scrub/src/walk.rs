@@ -14,8 +14,11 @@ const FILE_COST_BYTES: u64 = 64 << 10;
 /// A scrub that is under way.
 #[derive(Serialize, Deserialize)]
 pub struct Walk {
-    /// The steps that are still to be taken, the next one last, each with the path of its subject.
-    pending: Vec<(Step, Option<String>)>,
+    /// The steps that are still to be taken, the next one last.
+    pending: Vec<Pending>,
+    /// The path of the last subject that had one. The directory of each pending step lies on it.
+    #[serde(default)]
+    path: String,
     /// What has been done.
     pub tally: Tally,
     /// What has been found.
@@ -23,6 +26,10 @@ pub struct Walk {
     /// What has been left undone.
     pub skipped: Vec<Skipped>,
 }
+
+/// A step, the end of its subject's path if it has one, and how many bytes of the walk's path come before that.
+#[derive(Serialize, Deserialize)]
+struct Pending(Step, Option<String>, #[serde(default)] usize);
 
 /// How much a scrub has checked.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -60,7 +67,8 @@ pub struct Skipped {
 impl Default for Walk {
     fn default() -> Self {
         Self {
-            pending: vec![(Step::Start, Some(String::new()))],
+            pending: vec![Pending(Step::Start, Some(String::new()), 0)],
+            path: String::new(),
             tally: Tally::default(),
             damage: Vec::new(),
             skipped: Vec::new(),
@@ -71,7 +79,7 @@ impl Default for Walk {
 impl Walk {
     /// The step to take next, unless all is done.
     pub fn next_step(&self) -> Option<Step> {
-        self.pending.last().map(|(step, _)| *step)
+        self.pending.last().map(|Pending(step, ..)| *step)
     }
 
     /// Goes on from where `earlier` stopped, and keeps what this walk has found already.
@@ -85,32 +93,61 @@ impl Walk {
 
     /// Enters the outcome of [`Walk::next_step`]. Returns what it counts for in the limit on the rate, in bytes.
     pub fn advance(&mut self, outcome: Outcome) -> u64 {
-        let Some((_, path)) = self.pending.pop() else { return 0 };
+        let Some(Pending(_, end, start_bytes)) = self.pending.pop() else { return 0 };
+        if let Some(end) = &end {
+            self.path = self.path.get(..start_bytes).unwrap_or_default().to_owned() + end;
+        }
         let files = outcome.entries.len() as u64;
         self.tally.files += files;
         self.tally.bytes += outcome.bytes;
         self.tally.unverified_bytes += outcome.unverified_bytes;
         if let Some(files) = outcome.volume_files {
             self.tally.expected_files = Some(files);
-            self.pending.push((Step::Groups(GroupId(0)), None));
-            self.pending.push((Step::Coordination, None));
-            self.pending.push((Step::Slots(Slot(0)), None));
-            self.pending.push((Step::QuotaFile, Some("/(the quota file)".to_owned())));
-            self.pending.push((Step::TrashFile, Some("/(the trash file)".to_owned())));
-            self.pending.push((Step::Trash(Default::default()), Some("/(in the trash)".to_owned())));
+            self.pending.push(Pending(Step::Groups(GroupId(0)), None, 0));
+            self.pending.push(Pending(Step::Coordination, None, 0));
+            self.pending.push(Pending(Step::Slots(Slot(0)), None, 0));
+            self.pending.push(Pending(Step::QuotaFile, Some("/(the quota file)".to_owned()), 0));
+            self.pending.push(Pending(Step::TrashFile, Some("/(the trash file)".to_owned()), 0));
+            self.pending.push(Pending(
+                Step::Trash(Default::default()),
+                Some("/(in the trash)".to_owned()),
+                0,
+            ));
         }
-        self.enter(outcome.own, path.clone());
+        self.enter(outcome.own, end.as_ref().map(|_| String::new()));
         for (name, verdict) in outcome.entries {
-            let below = |path: &String| format!("{path}/{}", String::from_utf8_lossy(&name));
-            self.enter(verdict, path.as_ref().map(below));
+            self.enter(verdict, end.as_ref().map(|_| format!("/{}", String::from_utf8_lossy(&name))));
         }
         outcome.bytes.max(files * FILE_COST_BYTES)
     }
 
-    fn enter(&mut self, verdict: Verdict, path: Option<String>) {
-        let found = |(problem, detail)| Damage { path: path.clone(), problem, detail };
+    /// Enters the `verdict` on what has the walk's path with this `end`.
+    fn enter(&mut self, verdict: Verdict, end: Option<String>) {
+        let path = || end.as_ref().map(|end| format!("{}{end}", self.path));
+        let found = |(problem, detail)| Damage { path: path(), problem, detail };
         self.damage.extend(verdict.damage.into_iter().map(found));
-        self.skipped.extend(verdict.skipped.into_iter().map(|detail| Skipped { path: path.clone(), detail }));
-        self.pending.extend(verdict.next.map(|step| (step, path)));
+        self.skipped.extend(verdict.skipped.into_iter().map(|detail| Skipped { path: path(), detail }));
+        self.pending.extend(verdict.next.map(|step| Pending(step, end, self.path.len())));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_walk_keeps_each_name_once_and_still_knows_every_path() {
+        let (mut walk, name) = (Walk::default(), "d".repeat(255));
+        let directory = || (name.clone().into(), Verdict { next: Some(Step::Start), ..Verdict::default() });
+        for _ in 0..200 {
+            walk.advance(Outcome { entries: vec![directory(), directory()], ..Outcome::default() });
+        }
+        assert!(postcard::to_stdvec(&walk).unwrap().len() < 3 * 200 * name.len());
+        for depth in [200].into_iter().chain((1..=200).rev()) {
+            let own = Verdict { skipped: vec![String::new()], ..Verdict::default() };
+            walk.advance(Outcome { own, ..Outcome::default() });
+            assert_eq!(walk.skipped.pop().unwrap().path, Some(format!("/{name}").repeat(depth)));
+        }
+        assert_eq!(walk.next_step(), None);
     }
 }
