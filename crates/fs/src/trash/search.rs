@@ -383,9 +383,12 @@ impl Fs {
         }
     }
 
-    /// Whether `dir`, which was found removed, is in the trash or has come back from it.
-    pub(crate) async fn may_come_back(&self, dir: FileId) -> Result<bool> {
-        Ok(self.superblock.features.may_have_trash() && self.whereabouts(dir).await? != Whereabouts::Gone)
+    /// The inode of `dir`, which was found removed, if it is in the trash or has come back from it.
+    pub(crate) async fn may_come_back(&self, dir: FileId) -> Result<Option<Inode>> {
+        if !self.superblock.features.may_have_trash() || !self.could_be_directory(dir) {
+            return Ok(None);
+        }
+        Ok(self.last_attributes(dir).await?.filter(|fields| fields.links != 0 || fields.is_kept()))
     }
 
     async fn whereabouts(&self, dir: FileId) -> Result<Whereabouts> {

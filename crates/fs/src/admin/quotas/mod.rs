@@ -4,6 +4,7 @@
 //! steps is done in the background, by the node that was asked or, once the view has changed, by the first active one.
 
 mod file;
+mod prune;
 mod relabel;
 mod report;
 
@@ -20,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::relabel::unless_deleted;
 pub use self::report::{QuotaReport, Statfs};
-use crate::quota::{QuotaTable, Relabelling};
+use crate::quota::Relabelling;
 use crate::{Error, Fs, Lock, Result};
 
 /// How soon a node looks again at a relabelling that another is doing, or that has failed.
@@ -166,30 +167,6 @@ impl Fs {
             self.quotas.has_work.notify_one();
         }
         self.publish_quotas().await
-    }
-
-    /// Deletes the records of the quotas that have no tree, file or record any more, which frees their numbers.
-    async fn prune_quotas(&self, table: &QuotaTable) -> Result<()> {
-        let ids: Vec<_> = table.quotas.keys().copied().collect();
-        let used = self.quotas.total_use(&ids).await?;
-        let with_records = self.trees_with_records().await?.whole()?;
-        let unused = table
-            .quotas
-            .values()
-            .zip(used)
-            .filter(|(_, used)| used.exact().is_some_and(|used| used.files == 0))
-            .map(|(quota, _)| *quota)
-            .filter(|quota| !with_records.contains(&quota.id));
-        for (quota, _) in self.look_at_tops(unused).await?.into_iter().filter(|(_, outer)| outer.is_none()) {
-            if quota.state != QuotaState::Retired && self.may_come_back(quota.top).await? {
-                continue;
-            }
-            let table = self.read_quotas().await?;
-            if table.quotas.get(&quota.id) == Some(&quota) && table.walk().is_none() {
-                self.write_quota(&table, &quota, false).await?;
-            }
-        }
-        Ok(())
     }
 
     /// Each of `quotas`, with the label that its top has, unless it has no top any more.
