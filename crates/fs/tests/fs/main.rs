@@ -42,6 +42,7 @@ mod snapshots;
 mod space;
 mod successors;
 mod sums;
+mod sweeping;
 mod table_copy;
 mod thin;
 mod thin_and_full;

@@ -5,9 +5,10 @@ use std::net::Ipv4Addr;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_disk::BadRange;
 use allmend_disk::simulated::SimDisk;
+use allmend_disk::{BadRange, Faults};
 use allmend_env::sim::{self, Fault, Host, Sim};
+use allmend_format::{BlockAddr, Superblock};
 use allmend_fs::{Config, FileId, FileKind, Fs, Handle, IfExists, Lookup, NewFile, Plan, Result, WriteAt};
 use allmend_iscsi::{Disk, Options};
 use futures::future::LocalBoxFuture;
@@ -115,9 +116,27 @@ impl Rig {
         self.disk.set_faults(faults);
     }
 
+    /// Has the disk fail every read of the blocks at `addrs`, and of no others.
+    pub fn refuse_reads(&self, addrs: impl IntoIterator<Item = BlockAddr>) {
+        let bad =
+            |addr: BlockAddr| BadRange { offset: addr.offset(), bytes: 512, reads: true, writes: false };
+        self.disk
+            .set_faults(Faults { bad_ranges: addrs.into_iter().map(bad).collect(), ..self.disk.faults() });
+    }
+
+    /// Flips one bit of the block at `addr`.
+    pub fn flip_bit(&self, addr: BlockAddr) {
+        let offset = addr.offset() + 2000;
+        self.disk.poke(offset, &[self.disk.peek(offset, 1)[0] ^ 1]);
+    }
+
+    pub async fn superblock(&self) -> Superblock {
+        allmend_fs::read_superblock(&connect(&self.disk).await).await.unwrap()
+    }
+
     /// Makes the spares bad too, so that a write to a bad sector is lost.
     pub async fn spoil_spares(&self) {
-        let spares = allmend_fs::read_superblock(&connect(&self.disk).await).await.unwrap().spare_area();
+        let spares = self.superblock().await.spare_area();
         self.refuse_writes(spares.start, spares.end - spares.start);
     }
 

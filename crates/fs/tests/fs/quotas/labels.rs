@@ -71,3 +71,21 @@ fn at_the_limit_a_small_file_grows_within_its_inode_and_gets_no_block() {
         assert_eq!(quota_of(fs, top).await.used.blocks, 1);
     });
 }
+
+#[test]
+fn a_quota_is_reported_briefly_however_deep_it_lies() {
+    for (levels, name_bytes) in [(300, 255), (2100, 1)] {
+        on_volume(256 * MIB, async |rig| {
+            let report = rig.mount().await.run(async move |fs| {
+                let mut dir = fs.root();
+                for _ in 0..levels {
+                    dir = mkdir(fs, dir, &"d".repeat(name_bytes)).await;
+                }
+                set(fs, mkdir(fs, dir, "cache").await, files(10)).await;
+                fs.report_quotas(fs.root()).await.unwrap()
+            });
+            let [QuotaReport { path: Some(path), .. }] = &report.await[..] else { panic!("it is not shown") };
+            assert!(path.starts_with("/?/d") && path.ends_with("d/cache") && path.len() < 5000, "{path}");
+        });
+    }
+}

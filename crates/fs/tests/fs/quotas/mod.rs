@@ -6,6 +6,7 @@ mod estimates;
 mod labels;
 mod limits;
 mod relabelling;
+mod unreadable;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -40,7 +41,7 @@ pub async fn until_relabelled(fs: &Fs) {
 }
 
 /// A new directory in the root, with a quota.
-async fn limited(node: &Node, name: &'static str, change: LimitChange) -> FileId {
+pub async fn limited(node: &Node, name: &'static str, change: LimitChange) -> FileId {
     let make = node.run(async move |fs| {
         let dir = mkdir(fs, fs.root(), name).await;
         set(fs, dir, change).await;

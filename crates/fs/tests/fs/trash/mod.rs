@@ -1,11 +1,13 @@
 //! The trash. The `fsck` that ends every test also holds the records against the inodes.
 
 mod crashes;
+mod guesses;
 mod keeping;
 mod model;
 mod omissions;
 mod restoring;
 mod rights;
+mod settings;
 mod space;
 mod strangers;
 

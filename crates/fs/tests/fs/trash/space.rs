@@ -165,3 +165,25 @@ fn the_trash_does_not_give_way_to_deleted_files_that_are_spared_for_a_successor(
         fill.await;
     });
 }
+
+#[test]
+fn directories_in_the_trash_give_up_their_quotas_when_no_number_is_left() {
+    in_show(async |fs, top| {
+        let last = allmend_format::quota::QuotaId::all().count() + 10;
+        for job in 0..=last {
+            let dir = mkdir(fs, top, &job.to_string()).await;
+            let change = LimitChange { files: NewLimit::Set(5), ..LimitChange::default() };
+            while let Err(error) = fs.set_quota(dir, change).await {
+                assert!(matches!(error, Error::QuotaBusy), "{error}");
+                sleep(Duration::from_millis(5)).await;
+            }
+            sleep(Duration::from_millis(20)).await;
+            fs.remove_for(top, job.to_string().as_bytes(), true, &Root).await.unwrap();
+        }
+        for job in [0, last] {
+            assert_eq!(restore(fs, &format!("show/{job}")).await, 1);
+        }
+        let paths = fs.report_quotas(top).await.unwrap().into_iter().filter_map(|it| it.path);
+        assert_eq!(Vec::from_iter(paths), ["/show".to_owned(), format!("/show/{last}")]);
+    });
+}
