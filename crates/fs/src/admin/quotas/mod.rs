@@ -4,6 +4,7 @@
 //! steps is done in the background, by the node that was asked or, once the view has changed, by the first active one.
 
 mod file;
+mod prune;
 mod relabel;
 mod report;
 
@@ -18,10 +19,9 @@ use allmend_locks::Mode;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::file::WaitFor;
 pub(crate) use self::relabel::unless_deleted;
 pub use self::report::{QuotaReport, Statfs};
-use crate::quota::{QuotaTable, Relabelling};
+use crate::quota::Relabelling;
 use crate::{Error, Fs, Lock, Result};
 
 /// How soon a node looks again at a relabelling that another is doing, or that has failed.
@@ -84,8 +84,11 @@ impl Fs {
         loop {
             let table = self.read_quotas().await?;
             // A new quota must not be taken for the tree of records that a repair has left without one.
-            let taken =
-                if table.on(dir).is_none() { self.trees_with_records().await? } else { BTreeSet::new() };
+            let taken = if table.on(dir).is_none() {
+                self.trees_with_records().await?.whole()?
+            } else {
+                BTreeSet::new()
+            };
             let mut quota = match (table.on(dir), table.vacant_id(&taken)) {
                 (Some(quota), _) => *quota,
                 _ if table.walk().is_some() => return Err(self.why_busy()),
@@ -163,31 +166,7 @@ impl Fs {
             self.quotas.walk_failure.take();
             self.quotas.has_work.notify_one();
         }
-        self.publish_quotas(WaitFor::Living).await
-    }
-
-    /// Deletes the records of the quotas that have no tree, file or record any more, which frees their numbers.
-    async fn prune_quotas(&self, table: &QuotaTable) -> Result<()> {
-        let ids: Vec<_> = table.quotas.keys().copied().collect();
-        let used = self.quotas.total_use(&ids).await?;
-        let with_records = self.trees_with_records().await?;
-        let unused = table
-            .quotas
-            .values()
-            .zip(used)
-            .filter(|(_, (used, is_estimated))| used.files == 0 && !is_estimated)
-            .map(|(quota, _)| *quota)
-            .filter(|quota| !with_records.contains(&quota.id));
-        for (quota, _) in self.look_at_tops(unused).await?.into_iter().filter(|(_, outer)| outer.is_none()) {
-            if quota.state != QuotaState::Retired && self.may_come_back(quota.top).await? {
-                continue;
-            }
-            let table = self.read_quotas().await?;
-            if table.quotas.get(&quota.id) == Some(&quota) && table.walk().is_none() {
-                self.write_quota(&table, &quota, false).await?;
-            }
-        }
-        Ok(())
+        self.publish_quotas().await
     }
 
     /// Each of `quotas`, with the label that its top has, unless it has no top any more.
@@ -245,17 +224,18 @@ impl Fs {
             return Ok(false);
         };
         if let Some(walk) = self.read_quotas().await?.walk() {
-            self.publish_quotas(WaitFor::All).await?;
+            self.publish_quotas().await?;
             self.relabel_tree(walk).await?;
             failpoint("fs.quota.before_finishing").await;
             self.finish_walk(walk).await?;
             env::spawn(self.strong().relabel_all_unnamed());
-            self.publish_quotas(WaitFor::Living).await?;
+            self.publish_quotas().await?;
         }
         Ok(true)
     }
 
-    /// Records where the quotas within a relabelled tree now lie, and then that the walk is over.
+    /// Records where the quotas within a relabelled tree now lie, and then that the walk is over. Commands return on that
+    /// mark, so every member must know the rest before it is set.
     async fn finish_walk(&self, walk: Relabelling) -> Result<()> {
         let table = self.read_quotas().await?;
         let neighbours =
@@ -265,6 +245,7 @@ impl Fs {
                 self.update_quota(quota.id, |quota| quota.outer = walk.new).await?;
             }
         }
+        self.publish_quotas().await?;
         let state = if walk.new == Some(walk.quota) { QuotaState::Active } else { QuotaState::Retired };
         self.update_quota(walk.quota, |quota| quota.state = state).await
     }
@@ -272,7 +253,7 @@ impl Fs {
     /// Records that the empty tree of the quota `inner` is about to lie in that of `outer`.
     pub(crate) async fn nest_quota(&self, inner: QuotaId, outer: Option<QuotaId>) -> Result<()> {
         self.update_quota(inner, |quota| quota.outer = outer).await?;
-        self.publish_quotas(WaitFor::Living).await
+        self.publish_quotas().await
     }
 
     async fn update_quota(&self, id: QuotaId, change: impl Fn(&mut Quota)) -> Result<()> {
