@@ -497,7 +497,10 @@ fn the_kernel_does_not_hoard_files_whose_locks_have_gone() {
         return allmend_env::skipped(&format!("Linux {} cannot be asked to drop inodes", release.trim()));
     }
     let farm = Farm::with(1, Setup { mount_options: vec!["--cache-size", "16M"], ..Setup::default() });
-    farm.shell(&format!("cd {} && seq 50000 | xargs mkdir", farm.node(0).root().display()));
+    // A command's limit is there for hangs, and all of this takes a busy machine as long.
+    for first in (1..=50_000).step_by(10_000) {
+        farm.shell(&format!("cd 0 && seq {first} {} | xargs mkdir", first + 9_999));
+    }
     wait_until("the kernel to forget files", || farm.node(0).counter("/fuse/inodes") < 40_000);
     farm.finish();
 }
