@@ -4,10 +4,10 @@ use std::fs;
 use std::ops::Range;
 
 use allmend_fuse::{Copies, FileBytes};
-use rustix::fs::{AtFlags, CWD, FileType, Statx, StatxFlags, statx};
+use rustix::fs::{FileType, Statx};
 
 use crate::callers::descriptors::flags_of;
-use crate::callers::procfs::numbers_in;
+use crate::callers::looks::{self, numbers_in, target_of};
 use crate::callers::submissions::{Operation, RING_NAME, Submissions, of_aio, of_rings};
 use crate::callers::syscall::{
     AIO_NAME, Memory, READS, maps, parts, registers_at_once, shared_mapping, stack,
@@ -48,7 +48,7 @@ fn pinned_unseen(thread: u32, connection: Connection, which: Copies) -> Vec<File
 
 /// The descriptors through which `thread` can read directly from another file system.
 fn direct_sources(thread: u32, connection: Connection) -> impl Iterator<Item = i32> {
-    let all = Vec::from_iter(numbers_in(&format!("/proc/{thread}/fd"))).into_iter().map(|fd| fd as i32);
+    let all = numbers_in(&format!("/proc/{thread}/fd")).map(|fd| fd as i32);
     all.filter(move |fd| reads_directly(thread, *fd) && !is_on(connection, thread, *fd))
 }
 
@@ -79,7 +79,7 @@ fn pinned_by_rings(thread: u32, connection: Connection) -> Option<Vec<FileBytes>
 fn in_rings(thread: u32) -> Option<Submissions> {
     // Unlike its mappings, its descriptors can be read without waiting for any request.
     let is_ring =
-        |fd| fs::read_link(format!("/proc/{thread}/fd/{fd}")).is_ok_and(|it| it.as_os_str() == RING_NAME);
+        |fd| target_of(format!("/proc/{thread}/fd/{fd}")).is_some_and(|it| it.as_os_str() == RING_NAME);
     numbers_in(&format!("/proc/{thread}/fd")).any(is_ring).then_some(())?;
     of_rings(thread, false, &Memory::of(thread))
 }
@@ -146,12 +146,12 @@ fn is_on(connection: Connection, thread: u32, fd: i32) -> bool {
 }
 
 fn attributes_of(thread: u32, fd: i32) -> Option<Statx> {
-    statx(CWD, format!("/proc/{thread}/fd/{fd}"), AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()
+    looks::attributes_of(format!("/proc/{thread}/fd/{fd}"))
 }
 
 #[cfg(test)]
 mod tests {
-    use rustix::fs::{MemfdFlags, OFlags, fcntl_setfl, ftruncate, memfd_create};
+    use rustix::fs::{AtFlags, MemfdFlags, OFlags, StatxFlags, fcntl_setfl, ftruncate, memfd_create, statx};
     use rustix::mm::{MapFlags, ProtFlags, mmap};
 
     use super::*;

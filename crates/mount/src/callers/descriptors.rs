@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::callers::procfs::read;
+use crate::callers::looks::{numbers_in, read, whole_list_of_locks};
 use crate::callers::syscall::registers;
 use crate::mountpoint::Connection;
 
@@ -15,12 +15,12 @@ pub fn kept_open(thread: u32, among: &BTreeSet<u64>) -> BTreeSet<u64> {
     if let Some((libc::SYS_fcntl, [fd, ..])) = registers(thread) {
         return BTreeSet::from_iter(sought(&(fd as u32).to_string()));
     }
-    let mut all = std::fs::read_dir(format!("/proc/{thread}/fdinfo")).into_iter().flatten().flatten();
+    let mut all = numbers_in(&format!("/proc/{thread}/fdinfo"));
     let mut found = BTreeSet::new();
     while found.len() < among.len()
-        && let Some(entry) = all.next()
+        && let Some(fd) = all.next()
     {
-        found.extend(sought(&entry.file_name().to_string_lossy()));
+        found.extend(sought(&fd.to_string()));
     }
     found
 }
@@ -32,17 +32,23 @@ pub fn has_as_output(thread: u32, ino: u64) -> bool {
 
 /// Whether a file that is open only once, by the process of `thread`, has a write lease (`F_SETLEASE`). FUSE hears of none.
 pub fn has_write_lease(thread: u32, Connection { major, minor }: Connection, ino: u64) -> bool {
-    let listed = std::fs::read_dir(format!("/proc/{thread}/fdinfo")).into_iter().flatten().flatten();
-    let all = Vec::from_iter(listed.filter_map(|it| it.file_name().into_string().ok()).take(SEARCHED_MAX));
-    let locks = match all.len() {
-        0 | SEARCHED_MAX => std::fs::read("/proc/locks").ok(),
-        _ => all
-            .iter()
-            .rfind(|fd| is_open_on(thread, fd, ino))
-            .and_then(|fd| read(thread, &format!("fdinfo/{fd}"))),
-    };
-    let is_it = |line| write_lease_in(line, (major, minor)).is_some_and(|(_, leased)| leased == ino);
-    String::from_utf8_lossy(&locks.unwrap_or_default()).lines().any(is_it)
+    let is_it = |line: &str| write_lease_in(line, (major, minor)).is_some_and(|(_, leased)| leased == ino);
+    let is_held_by = |thread| leased_by(thread, (major, minor)).any(|(_, leased)| leased == ino);
+    let count = numbers_in(&format!("/proc/{thread}/fdinfo")).len();
+    match (count == 0 || count >= SEARCHED_MAX).then(whole_list_of_locks).flatten() {
+        Some(locks) => locks.lines().any(is_it),
+        // It has passed its descriptor on, and ended.
+        None if count == 0 => numbers_in("/proc").any(is_held_by),
+        None => is_held_by(thread),
+    }
+}
+
+/// The descriptors of `thread` that have a write lease on a `device`, each with the number of its file.
+pub fn leased_by(thread: u32, device: (u32, u32)) -> impl Iterator<Item = (u32, u64)> {
+    numbers_in(&format!("/proc/{thread}/fdinfo")).filter_map(move |fd| {
+        let info = read(thread, &format!("fdinfo/{fd}"))?;
+        Some((fd, String::from_utf8_lossy(&info).lines().find_map(|line| write_lease_in(line, device))?.1))
+    })
 }
 
 /// The process and the file of a write lease on a device, by this line of `/proc/locks` or of `fdinfo`.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::dialects::has_short_words;
-use super::procfs::{numbers_in, read};
+use super::looks::{numbers_in, read};
 use super::syscall::{Memory, maps, parse_registers, shared_mapping};
 use crate::mountpoint::Connection;
 

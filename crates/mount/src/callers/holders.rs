@@ -2,9 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
-
-use super::procfs::numbers_in;
+use super::looks::{attributes_of, numbers_in};
 use crate::mountpoint::Connection;
 
 /// See [`Callers::held_files`](allmend_fuse::Callers::held_files).
@@ -15,11 +13,11 @@ pub fn files(connection: Connection) -> BTreeSet<u64> {
         let descriptors = numbers_in(&format!("/proc/{process}/fd")).map(|fd| format!("fd/{fd}"));
         places.chain(descriptors).chain(["root".into()]).map(move |link| format!("/proc/{process}/{link}"))
     };
-    let number_if_ours = |link: String| {
-        let how = AtFlags::STATX_DONT_SYNC | AtFlags::NO_AUTOMOUNT;
-        let file = statx(CWD, link, how, StatxFlags::INO).ok()?;
-        (Connection::of(&file) == connection).then_some(file.stx_ino)
-    };
     let programs = numbers_in("/proc").filter(|process| *process != std::process::id());
-    programs.flat_map(links_of).filter_map(number_if_ours).collect()
+    programs.flat_map(links_of).filter_map(|link| number_of(&link, connection)).collect()
+}
+
+/// The number of the file at `path`, if that is on the mount with this `connection`. The mount is not asked.
+pub fn number_of(path: &str, connection: Connection) -> Option<u64> {
+    attributes_of(path).filter(|file| Connection::of(file) == connection).map(|file| file.stx_ino)
 }

@@ -4,8 +4,11 @@
 //! Such a descriptor stands for the thread and not for its number, so a read fails once the thread has ended.
 
 use std::fs::File;
+use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex};
+
+use super::looks::{self, Look};
 
 /// How many descriptors of each kind are kept.
 const PLACES: usize = 61;
@@ -29,9 +32,11 @@ impl Kept {
         let place = || self.places[thread as usize % PLACES].lock().expect("nothing panics with it");
         let kept = place().clone().filter(|(known, _)| *known == thread);
         let length = kept.and_then(|(_, file)| file.read_at(buffer, 0).ok()).or_else(|| {
-            let file = Arc::new(File::open(format!("/proc/{thread}/{}", self.name)).ok()?);
-            *place() = Some((thread, file.clone()));
-            file.read_at(buffer, 0).ok()
+            let file = File::open(format!("/proc/{thread}/{}", self.name)).map(Arc::new);
+            file.iter().for_each(|file| *place() = Some((thread, file.clone())));
+            Look::of(file.and_then(|file| file.read_at(buffer, 0))).answer().unwrap_or_else(|_| {
+                looks::read(thread, self.name)?.as_slice().read(buffer).ok()
+            })
         })?;
         Some(&buffer[..length])
     }

@@ -8,6 +8,7 @@ pub mod futexes;
 pub mod groups;
 pub mod holders;
 mod kept;
+pub mod looks;
 pub mod priority;
 pub mod procfs;
 pub mod programs;

@@ -4,7 +4,7 @@
 //! is outside it.
 
 use std::ffi::CStr;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -14,9 +14,9 @@ use allmend_env::{Instant, now, sleep, timeout};
 use allmend_fuse::{Credentials, Sight, WAIT_FOR_UNSEEN};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
-use rustix::process::{Pid, test_kill_process};
 
 use crate::callers::kept::Kept;
+use crate::callers::looks::{Look, read, target_of};
 use crate::mountpoint::propagates;
 use crate::threads::spawn_blocking;
 
@@ -124,31 +124,13 @@ pub fn is_ring_worker(thread: u32) -> bool {
 
 /// Whether `thread` is in the user namespace that has every user (`PROC_USER_INIT_INO`).
 pub fn is_in_first_user_namespace(thread: u32) -> bool {
-    std::fs::read_link(format!("/proc/{thread}/ns/user"))
-        .is_ok_and(|it| it.as_os_str() == "user:[4026531837]")
+    target_of(format!("/proc/{thread}/ns/user")).is_some_and(|it| it.as_os_str() == "user:[4026531837]")
 }
 
 /// How many threads on this machine are running, or waiting for a processor.
 pub fn runnable_threads() -> Option<usize> {
     let load = std::fs::read_to_string("/proc/loadavg").ok()?;
     load.split([' ', '/']).nth(3)?.parse().ok()
-}
-
-pub(crate) fn read(thread: impl std::fmt::Display, file: &str) -> Option<Vec<u8>> {
-    let mut file = std::fs::File::open(format!("/proc/{thread}/{file}")).ok()?;
-    let mut bytes = vec![0; 4096];
-    let len = file.read(&mut bytes).ok()?;
-    if len == bytes.len() {
-        file.read_to_end(&mut bytes).ok()?;
-    } else {
-        bytes.truncate(len);
-    }
-    Some(bytes)
-}
-
-/// The processes, threads or descriptors that `dir` lists.
-pub(crate) fn numbers_in(dir: &str) -> impl Iterator<Item = u32> + use<> {
-    std::fs::read_dir(dir).into_iter().flatten().filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok())
 }
 
 /// See [`Callers::has_run`](allmend_fuse::Callers::has_run). A reply makes its thread runnable before our write returns. So
@@ -172,19 +154,19 @@ pub fn block_until_run(thread: u32) {
         return std::thread::sleep(WAIT_FOR_UNSEEN);
     }
     let (began, mut first) = (now(), None);
-    while may_have_yet_to_run(read_state(thread), began, &mut first) {
+    while read_state(thread).map_or(true, |state| may_have_yet_to_run(state, began, &mut first)) {
         std::thread::sleep(POLL);
     }
 }
 
-/// Whether `thread` has a processor, or waits for one. It allocates nothing.
+/// Whether `thread` may have a processor, or be waiting for one. It allocates nothing.
 pub fn is_runnable(thread: u32) -> bool {
-    matches!(read_state(thread), Some((b'R', _)))
+    matches!(read_state(thread), Ok(Some((b'R', _))) | Err(_))
 }
 
-/// Whether a signal or a debugger has stopped `thread`. It allocates nothing.
+/// Whether a signal or a debugger is seen to have stopped `thread`. It allocates nothing.
 pub fn is_stopped(thread: u32) -> bool {
-    matches!(read_state(thread), Some((b'T' | b't', _)))
+    matches!(read_state(thread), Ok(Some((b'T' | b't', _))))
 }
 
 fn may_have_yet_to_run(state: Option<(u8, [u64; 2])>, began: Instant, first_ticks: &mut Option<u64>) -> bool {
@@ -206,19 +188,15 @@ pub async fn look_at(thread: u32) -> Sight {
 }
 
 /// The letter of a thread's state, and if it runs how many ticks it has had in its program and in the kernel. `None` if it has
-/// gone. A look that finds no thread, descriptor or memory is made again, and never passes for that.
+/// gone.
 async fn state(thread: u32) -> Option<(u8, [u64; 2])> {
     loop {
-        match std::fs::read(format!("/proc/{thread}/status")).map_err(|it| Errno::from_io_error(&it)) {
-            Ok(status) => match field(&status, "State:")?.trim().bytes().next()? {
-                b'R' => {}
-                letter => return Some((letter, [0; 2])),
-            },
-            Err(Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM)) => {}
-            Err(_) => return None,
+        match field(&read(thread, "status")?, "State:")?.trim().bytes().next()? {
+            b'R' => {}
+            letter => return Some((letter, [0; 2])),
         }
         // Not on this thread: `do_task_stat` waits for a process that is in `execve`, and that may come to wait for us.
-        if let Ok(Ok(Some(state))) = timeout(BLOCKED_MAX, spawn_blocking(move || read_state(thread))).await {
+        if let Ok(Ok(Ok(Some(state)))) = timeout(BLOCKED_MAX, spawn_blocking(move || read_state(thread))).await {
             return Some(state);
         }
         sleep(POLL).await;
@@ -230,19 +208,23 @@ pub fn is_blocked(thread: u32) -> bool {
     read(thread, "status").is_some_and(|it| field(&it, "State:").is_some_and(|it| it.trim().starts_with('D')))
 }
 
-/// How many ticks of a processor `thread` has had. It blocks as [`state`] would.
+/// How many ticks of a processor `thread` has had. It blocks as [`state`] would. `None` says nothing.
 pub(super) fn ticks_of(thread: u32) -> Option<u64> {
-    read_state(thread).map(|(_, [user, system])| user + system)
+    read_state(thread).ok()?.map(|(_, [user, system])| user + system)
 }
 
-/// It allocates nothing.
-fn read_state(thread: u32) -> Option<(u8, [u64; 2])> {
+/// One try, which allocates nothing.
+fn read_state(thread: u32) -> Result<Option<(u8, [u64; 2])>, Errno> {
     let (mut path, mut stat) = ([0; 64], [0; 4096]);
-    write!(&mut path[..], "/proc/{thread}/task/{thread}/stat").ok()?;
-    let path = CStr::from_bytes_until_nul(&path).ok()?;
-    let file = rustix::fs::open(path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok()?;
-    let len = rustix::io::read(file, &mut stat[..]).ok()?;
-    let after_name = stat[..len].rsplit(|byte| *byte == b')').next()?;
+    _ = write!(&mut path[..], "/proc/{thread}/task/{thread}/stat");
+    let path = CStr::from_bytes_until_nul(&path).unwrap_or_default();
+    let file = rustix::fs::open(path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty());
+    let length = Look::of(file.and_then(|file| rustix::io::read(file, &mut stat[..]))).answer()?;
+    Ok(length.and_then(|length| parse_state(&stat[..length])))
+}
+
+fn parse_state(stat: &[u8]) -> Option<(u8, [u64; 2])> {
+    let after_name = stat.rsplit(|byte| *byte == b')').next()?;
     let mut fields = str::from_utf8(after_name).ok()?.split_ascii_whitespace();
     let letter = fields.next()?.bytes().next()?;
     Some((letter, [fields.nth(10)?.parse().ok()?, fields.next()?.parse().ok()?]))
@@ -261,11 +243,8 @@ pub async fn killed(thread: u32, may_be_gone: bool) {
 
 /// Whether `thread` has ended, be it reaped or not.
 fn is_gone(thread: u32) -> bool {
-    match read(thread, "status") {
-        Some(status) => field(&status, "State:").is_some_and(|state| state.trim().starts_with(['Z', 'X'])),
-        // The look may have failed for want of a descriptor.
-        None => Pid::from_raw(thread as i32).is_some_and(|it| test_kill_process(it) == Err(Errno::SRCH)),
-    }
+    let has_ended = |status: Vec<u8>| field(&status, "State:").is_some_and(|it| it.trim().starts_with(['Z', 'X']));
+    read(thread, "status").is_none_or(has_ended)
 }
 
 fn is_killed(thread: u32) -> Option<bool> {

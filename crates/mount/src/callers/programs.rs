@@ -2,7 +2,8 @@
 
 use allmend_fuse::Program;
 
-use super::procfs::{field, numbers, read};
+use super::looks::read;
+use super::procfs::{field, numbers};
 
 const COMMAND_BYTES_MAX: usize = 1024;
 

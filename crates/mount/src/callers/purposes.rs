@@ -1,8 +1,5 @@
 //! What a caller's system call does with its paths, as far as `/proc` shows it.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
-
 use allmend_fuse::{Purpose, climbs, ending};
 
 use crate::callers::dialects::{FOREIGN, OTHER};
@@ -154,12 +151,11 @@ fn may_climb(thread: u32, address: u64) -> bool {
 
 /// The path that `thread` has at `address`. It may be in a mapping of ours, but the kernel has just read it.
 fn path_at(thread: u32, address: u64) -> Option<Vec<u8>> {
-    let (memory, mut path) = (File::open(format!("/proc/{thread}/mem")).ok()?, Vec::new());
+    let (memory, mut path) = (Memory::of(thread), Vec::new());
     while path.len() < libc::PATH_MAX as usize {
         // Never into a further page than need be.
         let next = address.checked_add(path.len() as u64)?;
-        let mut piece = vec![0; (PIECE_BYTES - next % PIECE_BYTES) as usize];
-        memory.read_exact_at(&mut piece, next).ok()?;
+        let piece = memory.read(next, (PIECE_BYTES - next % PIECE_BYTES) as usize)?;
         path.extend(piece.iter().take_while(|byte| **byte != 0));
         if piece.contains(&0) {
             return Some(path);

@@ -5,11 +5,12 @@
 
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
+use crate::callers::looks;
 use crate::callers::syscall::{Memory, hex, maps};
 
 pub(super) const RING_NAME: &str = "anon_inode:[io_uring]";
@@ -109,29 +110,36 @@ pub fn of_rings(thread: u32, is_in_a_ring: bool, memory: &Memory) -> Option<Subm
 #[allow(unsafe_code)]
 fn read_by_descriptor(thread: u32, ino: u64, offset: u64, length: usize) -> Option<Vec<u8>> {
     // Only a ring is asked for its attributes: any other file may be one of ours.
-    let is_the_ring = |entry: &std::fs::DirEntry| {
-        std::fs::read_link(entry.path()).is_ok_and(|it| it.as_os_str() == RING_NAME)
-            && std::fs::metadata(entry.path()).is_ok_and(|it| it.ino() == ino)
+    let is_the_ring = |link: String| {
+        looks::target_of(&link).is_some_and(|it| it.as_os_str() == RING_NAME)
+            && looks::attributes_of(&link).is_some_and(|it| it.stx_ino == ino)
     };
-    let number =
-        std::fs::read_dir(format!("/proc/{thread}/fd")).ok()?.flatten().find(is_the_ring)?.file_name();
-    let status = String::from_utf8_lossy(&crate::callers::procfs::read(thread, "status")?).into_owned();
-    let process = status.lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok())?;
-    let process = pidfd_open(Pid::from_raw(process)?, PidfdFlags::empty()).ok()?;
-    let ring = pidfd_getfd(process, number.to_str()?.parse().ok()?, PidfdGetfdFlags::empty()).ok()?;
+    let list = format!("/proc/{thread}/fd");
+    let number = looks::numbers_in(&list).find(|fd| is_the_ring(format!("{list}/{fd}")))?;
+    let process = Pid::from_raw(crate::callers::procfs::process_of(thread)? as i32)?;
+    // SAFETY: it closes what it opens, and uses nothing else.
+    unsafe { looks::insist(|| copy_from_ring(process, number as i32, offset, length)) }
+}
+
+#[allow(unsafe_code)]
+fn copy_from_ring(process: Pid, fd: i32, offset: u64, length: usize) -> std::io::Result<Vec<u8>> {
+    let ring = pidfd_getfd(pidfd_open(process, PidfdFlags::empty())?, fd, PidfdGetfdFlags::empty())?;
     // The program may have given that number to another file meanwhile.
-    let own_name = format!("/proc/self/fd/{}", ring.as_raw_fd());
-    std::fs::read_link(own_name).ok().filter(|it| it.as_os_str() == RING_NAME)?;
-    let copy = std::fs::File::from(rustix::fs::memfd_create("ring", rustix::fs::MemfdFlags::CLOEXEC).ok()?);
+    if std::fs::read_link(format!("/proc/thread-self/fd/{}", ring.as_raw_fd()))?.as_os_str() != RING_NAME {
+        return Err(std::io::ErrorKind::NotFound.into());
+    }
+    let copy = std::fs::File::from(rustix::fs::memfd_create("ring", rustix::fs::MemfdFlags::CLOEXEC)?);
     // SAFETY: the kernel chooses the address. Only it reads there, so a missing page gives an error and no signal.
     unsafe {
         let start =
-            mmap(std::ptr::null_mut(), length, ProtFlags::READ, MapFlags::SHARED, &ring, offset).ok()?;
+            mmap(std::ptr::null_mut(), length, ProtFlags::READ, MapFlags::SHARED, &ring, offset)
+                // The kernel says `ENOMEM` of a part that the ring lacks.
+                .map_err(std::io::Error::other)?;
         libc::write(copy.as_raw_fd(), start, length);
-        munmap(start, length).ok()?;
+        munmap(start, length)?;
     }
     let mut bytes = vec![0; length];
-    copy.read_exact_at(&mut bytes, 0).ok().map(|()| bytes)
+    copy.read_exact_at(&mut bytes, 0).map(|()| bytes)
 }
 
 fn parts_at(maps: &str, offset: u64) -> impl Iterator<Item = (&str, Range<u64>)> {

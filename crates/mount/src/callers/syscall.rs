@@ -5,14 +5,13 @@
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::io::{BufRead, BufReader};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use crate::callers::dialects::{self, FOREIGN};
 use crate::callers::kept::Kept;
-use crate::callers::procfs::read;
+use crate::callers::looks::{self, Look, listing, numbers_in, read, target_of};
 use crate::callers::submissions::{self, Operation, Submission, Submissions};
 use allmend_fuse::{Buffer, MappedPart};
 
@@ -79,7 +78,7 @@ pub(super) fn raw_registers(thread: u32) -> Option<Call> {
 /// Whether `call` reads or writes a pipe, a socket or the like, and so cannot have sent a request.
 fn moves_no_files_bytes(thread: u32, (number, [fd, ..]): Call) -> bool {
     [libc::SYS_read, libc::SYS_readv, libc::SYS_write, libc::SYS_writev].contains(&number)
-        && std::fs::read_link(format!("/proc/{thread}/fd/{}", fd as i32)).is_ok_and(|it| it.is_relative())
+        && target_of(format!("/proc/{thread}/fd/{}", fd as i32)).is_some_and(|it| it.is_relative())
 }
 
 /// What `/proc` says of the call in which `thread` sleeps: nothing if it may not be looked at. `None` if it keeps running.
@@ -146,8 +145,7 @@ pub fn is_reading_xattr(thread: u32, name: &[u8]) -> Option<bool> {
         (libc::SYS_io_uring_enter | FOREIGN, _) => return None,
         _ => return Some(false),
     };
-    let mut bytes = vec![0; name.len() + 1];
-    File::open(format!("/proc/{thread}/mem")).and_then(|it| it.read_exact_at(&mut bytes, address)).ok()?;
+    let bytes = looks::read_memory(thread, address, name.len() + 1)?;
     Some(bytes.strip_suffix(b"\0") == Some(name))
 }
 
@@ -169,17 +167,12 @@ pub fn has_gone_on(thread: u32) -> bool {
 
 /// The mappings of `thread`, without their paths: a user can have gigabytes of those.
 pub(crate) fn maps(thread: u32) -> String {
-    let mut kept = String::new();
-    let Ok(file) = File::open(format!("/proc/{thread}/maps")) else { return kept };
-    for line in BufReader::new(file).split(b'\n').map_while(Result::ok) {
+    let without_path = |line: &[u8]| {
         let before_path = line.iter().position(|byte| *byte == b'/').unwrap_or(line.len());
-        kept += String::from_utf8_lossy(&line[..before_path]).trim_end();
-        if line[before_path.saturating_sub(1)..] == *AIO_NAME.as_bytes() {
-            kept += AIO_NAME;
-        }
-        kept.push('\n');
-    }
-    kept
+        let name = if line[before_path.saturating_sub(1)..] == *AIO_NAME.as_bytes() { AIO_NAME } else { "" };
+        format!("{}{name}\n", String::from_utf8_lossy(&line[..before_path]).trim_end())
+    };
+    looks::read_lines(format!("/proc/{thread}/maps"), without_path).unwrap_or_default()
 }
 
 /// How a context of AIO ends its line. That is the only path which [`maps`] keeps.
@@ -270,25 +263,30 @@ fn buffer_among(
 }
 
 /// A caller's memory.
-pub(crate) struct Memory(u32, std::cell::OnceCell<Option<File>>);
+pub(crate) struct Memory(u32, std::cell::OnceCell<Look<File>>);
 
 impl Memory {
     pub fn of(thread: u32) -> Self {
         Self(thread, Default::default())
     }
 
-    fn file(&self) -> Option<&File> {
-        self.1.get_or_init(|| File::open(format!("/proc/{}/mem", self.0)).ok()).as_ref()
+    fn file(&self) -> &Look<File> {
+        self.1.get_or_init(|| Look::of(File::open(format!("/proc/{}/mem", self.0))))
     }
 
     /// Whether the node may look at it.
     pub fn is_open(&self) -> bool {
-        self.file().is_some()
+        self.read(0, 0).is_some()
     }
 
     pub fn read(&self, address: u64, length: usize) -> Option<Vec<u8>> {
         let mut bytes = vec![0; length];
-        self.file()?.read_exact_at(&mut bytes, address).ok().map(|()| bytes)
+        let look = match self.file() {
+            Look::Seen(file) => Look::of(file.read_exact_at(&mut bytes, address).map(|()| bytes)),
+            Look::Gone => Look::Gone,
+            Look::Failed(error) => Look::Failed(*error),
+        };
+        look.answer().unwrap_or_else(|_| looks::read_memory(self.0, address, length))
     }
 
     /// So many numbers of the size of its pointers.
@@ -333,21 +331,21 @@ fn copy_from(thread: u32, segments: &[Range<u64>]) -> Option<Vec<u8>> {
 /// See [`Callers::holds_without_namesake`](allmend_fuse::Callers::holds_without_namesake).
 pub fn holds_without_namesake(thread: u32, ino: u64) -> bool {
     let mut descriptors = Descriptors::of(thread);
-    let describe = |entry: std::fs::DirEntry| {
-        let path = std::fs::read_link(entry.path()).ok()?;
-        let number = descriptors.field(entry.file_name().to_str()?.parse().ok()?, "ino:")?;
+    let describe = |fd: u32| {
+        let path = target_of(format!("/proc/{thread}/fd/{fd}"))?;
+        let number = descriptors.field(fd as i32, "ino:")?;
         Some((number, path.to_string_lossy().trim_end_matches(" (deleted)").to_owned()))
     };
-    let all = std::fs::read_dir(format!("/proc/{thread}/fd")).into_iter().flatten().flatten();
+    let all = numbers_in(&format!("/proc/{thread}/fd"));
     let (its, others): (Vec<_>, Vec<_>) = all.filter_map(describe).partition(|(number, _)| *number == ino);
     !its.is_empty() && !others.iter().any(|(_, path)| its.iter().any(|(_, own)| own == path))
 }
 
 /// See [`Callers::may_hold_former`](allmend_fuse::Callers::may_hold_former).
 pub fn may_hold_former(thread: u32, name: &[u8]) -> bool {
-    let Ok(all) = std::fs::read_dir(format!("/proc/{thread}/fd")) else { return true };
+    let Some(all) = listing(&format!("/proc/{thread}/fd")) else { return true };
     let ending = [b"/", name, b" (deleted)"].concat();
-    let mut paths = all.flatten().filter_map(|entry| std::fs::read_link(entry.path()).ok());
+    let mut paths = all.iter().filter_map(|fd| target_of(format!("/proc/{thread}/fd/{fd}")));
     paths.any(|path| path.as_os_str().as_encoded_bytes().ends_with(&ending))
 }
 
@@ -361,8 +359,7 @@ impl Descriptors {
 
     /// The numbers of them all.
     pub fn list(&self) -> Vec<i32> {
-        let entries = std::fs::read_dir(format!("/proc/{}/fd", self.0)).into_iter().flatten().flatten();
-        entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect()
+        numbers_in(&format!("/proc/{}/fd", self.0)).map(|fd| fd as i32).collect()
     }
 
     /// A number from the descriptor's `fdinfo`.

@@ -10,7 +10,7 @@ use rustix::process::{Pid, test_kill_process, test_kill_process_group};
 
 use super::Device;
 use crate::callers::priority::LOAN;
-use crate::callers::{checks, groups, procfs, purposes, syscall, writers};
+use crate::callers::{checks, groups, looks, procfs, purposes, syscall, writers};
 use crate::threads::spawn_blocking;
 
 /// How long a look at a caller's memory may take. The guess that then stands is the one that loses no data.
@@ -52,7 +52,7 @@ impl Callers for Device {
     }
 
     fn hides_call(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        spawn_blocking(move || procfs::read(thread, "syscall").is_none())
+        spawn_blocking(move || looks::read(thread, "syscall").is_none())
             .map(|it| it.unwrap_or(true))
             .boxed_local()
     }

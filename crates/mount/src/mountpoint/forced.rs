@@ -10,7 +10,6 @@
 
 #![allow(unsafe_code)]
 
-use std::ffi::OsStr;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::Path;
 
@@ -20,6 +19,7 @@ use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, pidfd_getfd, pidfd_open, pidfd_send_signal};
 
 use crate::cachestat::count_pages;
+use crate::callers::looks::numbers_in;
 use crate::mountpoint::{Connection, is_dead};
 
 /// A process that has not ended by then sleeps in the kernel, and runs none of its program again.
@@ -28,13 +28,13 @@ const ENDING_MAX: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 /// Drops the pages of every file of this `connection` that some process has open for reading, and the ACL of every such
 /// directory. The files are left alone if their pages `are_gone`. Otherwise `is_emptied` hears of each that has none left.
 pub fn drop_pages(connection: Connection, are_gone: bool, mut is_emptied: impl FnMut(OwnedFd)) {
-    for process in numbers_in(Path::new("/proc")) {
+    for process in numbers_in("/proc") {
         let list = format!("/proc/{process}/fd");
-        for fd in numbers_in(Path::new(&list)) {
+        for fd in numbers_in(&list) {
             if !is_file_of(connection, CWD, &format!("{list}/{fd}")) {
                 drop_acl(connection, Path::new(&format!("{list}/{fd}")));
             } else if !are_gone {
-                drop_through_copy(connection, process, fd).into_iter().for_each(&mut is_emptied);
+                drop_through_copy(connection, process as i32, fd as i32).into_iter().for_each(&mut is_emptied);
             }
         }
     }
@@ -46,11 +46,6 @@ pub fn drop_acl(connection: Connection, path: &Path) -> Option<()> {
     let held = format!("/proc/self/fd/{}", dir.as_raw_fd());
     // On a mount that answers, the removal would succeed.
     is_dead(Path::new(&held)).then(|| _ = rustix::fs::removexattr(&held, "system.posix_acl_access"))
-}
-
-fn numbers_in(dir: &Path) -> impl Iterator<Item = i32> + use<> {
-    let number = |name: &OsStr| name.to_str()?.parse().ok();
-    std::fs::read_dir(dir).into_iter().flatten().filter_map(move |entry| number(&entry.ok()?.file_name()))
 }
 
 fn is_file_of(connection: Connection, dir: impl AsFd, path: &str) -> bool {

@@ -127,17 +127,20 @@ fn receive(socket: BorrowedFd<'_>) -> Result<Option<Received>, Errno> {
     let (mut bytes, mut control) = (vec![0; BYTES_MAX], RecvAncillaryBuffer::new(&mut space));
     let flags = RecvFlags::CMSG_CLOEXEC | RecvFlags::DONTWAIT;
     let mut read = || rustix::net::recvmsg(socket, &mut [IoSliceMut::new(&mut bytes)], &mut control, flags);
-    let length = match read() {
+    let message = match read() {
         // The other side has ended with a message unread. Its own last ones are still there.
         Err(Errno::CONNRESET) => read(),
         first => first,
-    }?
-    .bytes;
+    }?;
+    // Descriptors are missing for want of room, and a successor would take its mount for one without a read gate.
+    if message.flags.contains(rustix::net::ReturnFlags::CTRUNC) {
+        return Ok(None);
+    }
     let mut descriptors = Vec::new();
     for part in control.drain() {
         if let RecvAncillaryMessage::ScmRights(some) = part {
             descriptors.extend(some);
         }
     }
-    Ok(serde_json::from_slice(&bytes[..length]).ok().map(|message| (message, descriptors)))
+    Ok(serde_json::from_slice(&bytes[..message.bytes]).ok().map(|message| (message, descriptors)))
 }

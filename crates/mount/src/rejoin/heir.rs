@@ -7,7 +7,6 @@
 use std::cell::RefCell;
 use std::io;
 use std::os::fd::AsFd;
-use std::path::Path;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -26,6 +25,7 @@ use rustix::io::Errno;
 use super::link::{Link, kernel_resends};
 use super::{memory, processes};
 use crate::Options;
+use crate::callers::looks::attributes_of;
 use crate::callers::procfs::{self, Procfs};
 use crate::device::Device;
 use crate::device::probe::probe;
@@ -211,6 +211,6 @@ impl Heir {
     }
 
     fn is_of_predecessor(&self, thread: u32) -> bool {
-        thread != 0 && Path::new(&format!("/proc/{}/task/{thread}", self.predecessor)).exists()
+        thread != 0 && attributes_of(format!("/proc/{}/task/{thread}", self.predecessor)).is_some()
     }
 }

@@ -1,11 +1,9 @@
 //! The family of a process, from those files of `/proc` that wait for nothing. `stat` can wait for an `execve`, which in
 //! turn may be waiting for this mount.
 
-use std::path::Path;
-
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
-
-use crate::callers::procfs::{field, numbers, read};
+use crate::callers::holders::number_of;
+use crate::callers::looks::{numbers_in, read, read_list};
+use crate::callers::procfs::{field, numbers};
 use crate::mountpoint::Connection;
 
 /// The kernel's own threads are children of this one.
@@ -69,7 +67,7 @@ impl Process {
     }
 
     pub fn has_one_thread(&self) -> bool {
-        numbers_in(format!("/proc/{}/task", self.id)).count() == 1
+        numbers_in(&format!("/proc/{}/task", self.id)).count() == 1
     }
 
     /// Whether it has one thread, which waits for its only child.
@@ -83,8 +81,8 @@ impl Process {
 
 /// The children of all threads of `process`.
 pub fn children_of(process: u32) -> Vec<u32> {
-    let list = |thread| read(process, &format!("task/{thread}/children"));
-    let lists = Vec::from_iter(numbers_in(format!("/proc/{process}/task")).filter_map(list)).concat();
+    let list = |thread| read_list(format!("/proc/{process}/task/{thread}/children"));
+    let lists = Vec::from_iter(numbers_in(&format!("/proc/{process}/task")).filter_map(list)).concat();
     String::from_utf8_lossy(&lists).split_whitespace().filter_map(|id| id.parse().ok()).collect()
 }
 
@@ -92,21 +90,10 @@ pub fn children_of(process: u32) -> Vec<u32> {
 pub fn has_ended(process: u32) -> bool {
     let state = |thread| field(&read(thread, "status")?, "State:")?.trim().chars().next();
     matches!(state(process), None | Some('Z' | 'X'))
-        && numbers_in(format!("/proc/{process}/task")).all(|thread| state(thread) != Some('R'))
+        && numbers_in(&format!("/proc/{process}/task")).all(|thread| state(thread) != Some('R'))
 }
 
 /// The numbers of the directories of the mount with this `connection` in which processes work.
 pub fn working_directories(connection: Connection) -> Vec<u64> {
     numbers_in("/proc").filter_map(|process| number_of(&format!("/proc/{process}/cwd"), connection)).collect()
-}
-
-/// The number of the file at `path`, if that is on the mount with this `connection`. The mount is not asked.
-pub fn number_of(path: &str, connection: Connection) -> Option<u64> {
-    let file = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
-    (Connection::of(&file) == connection).then_some(file.stx_ino)
-}
-
-pub fn numbers_in(dir: impl AsRef<Path>) -> impl Iterator<Item = u32> {
-    let entries = std::fs::read_dir(dir).into_iter().flatten();
-    entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
 }

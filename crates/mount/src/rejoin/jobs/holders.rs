@@ -10,10 +10,12 @@ use allmend_fuse::{Held, Holder, Member};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use crate::callers::procfs::{field, read};
+use crate::callers::holders::number_of;
+use crate::callers::looks::{numbers_in, read};
+use crate::callers::procfs::field;
 use crate::callers::syscall::maps;
 use crate::mountpoint::Connection;
-use crate::rejoin::processes::{Process, number_of, numbers_in};
+use crate::rejoin::processes::Process;
 use crate::threads::spawn_blocking;
 
 /// How long the remaining looks are waited for, once none of them ends any more.
@@ -41,7 +43,7 @@ pub async fn find(connection: Connection) -> std::io::Result<Vec<Holder>> {
 fn files_held(process: u32, connection: Connection) -> Vec<Held> {
     // The first thread may have exited, and then shows nothing.
     let is_alive = |thread: &u32| Process::of(*thread).is_some_and(|it| it.has_memory);
-    let thread = numbers_in(format!("/proc/{process}/task")).find(is_alive).unwrap_or(process);
+    let thread = numbers_in(&format!("/proc/{process}/task")).find(is_alive).unwrap_or(process);
     let open = |descriptor| {
         number_of(&format!("/proc/{thread}/fd/{descriptor}"), connection)?;
         let info = read(thread, &format!("fdinfo/{descriptor}"))?;
@@ -49,7 +51,7 @@ fn files_held(process: u32, connection: Connection) -> Vec<Held> {
         let number = field(&info, "ino:")?.trim().parse().ok().filter(|_| flags & libc::O_PATH == 0)?;
         Some((Held { number, can_store: flags & libc::O_ACCMODE == libc::O_RDWR }, descriptor))
     };
-    let mut open = Vec::from_iter(numbers_in(format!("/proc/{thread}/fd")).filter_map(open));
+    let mut open = Vec::from_iter(numbers_in(&format!("/proc/{thread}/fd")).filter_map(open));
     open.sort_by_key(|(file, _)| file.number);
     open.dedup_by(|a, b| a.0.number == b.0.number && are_copies(thread, a.1, b.1));
     let own = format!("{:02x}:{:02x}", connection.major, connection.minor);

@@ -14,6 +14,7 @@ use std::os::fd::OwnedFd;
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
+use crate::callers::looks::{Look, insist};
 use crate::rejoin::processes::{Process, children_of};
 
 /// Processes that cannot be killed may fork for ever.
@@ -97,6 +98,8 @@ pub fn spared_among(all: &[Process]) -> BTreeSet<u32> {
 
 struct Victim {
     id: u32,
+    session: u32,
+    /// A job can have more processes than the node has descriptors.
     descriptor: Result<OwnedFd, Errno>,
 }
 
@@ -104,14 +107,33 @@ impl Victim {
     /// The process with this `id`, if it still `is_meant` once its descriptor is open.
     fn find(id: u32, is_meant: impl Fn(&Process) -> bool) -> Option<Self> {
         let descriptor = pidfd_open(Pid::from_raw(id as i32)?, PidfdFlags::empty());
-        Process::of(id).filter(is_meant).map(|_| Self { id, descriptor })
+        Process::of(id).filter(is_meant).map(|it| Self { id, session: it.session, descriptor })
     }
 
     fn kill(&self) {
-        let descriptor = self.descriptor.as_ref().map_err(|error| *error);
-        let sent = descriptor.and_then(|it| pidfd_send_signal(it, Signal::KILL));
+        let sent = match Look::of(self.descriptor.as_ref().map_err(|error| *error)) {
+            Look::Failed(_) => self.kill_by_new_descriptor(),
+            _ => self.send_signal(),
+        };
         if let Some(error) = sent.err().filter(|error| *error != Errno::SRCH) {
             tracing::warn!("process {} cannot be killed ({error}), so all its calls fail; end it", self.id);
         }
+    }
+
+    fn send_signal(&self) -> Result<(), Errno> {
+        pidfd_send_signal(self.descriptor.as_ref().map_err(|error| *error)?, Signal::KILL)
+    }
+
+    /// Its parent may have been killed by now, so it is known by its session. If it has left that, it is only barred.
+    #[allow(unsafe_code)]
+    fn kill_by_new_descriptor(&self) -> Result<(), Errno> {
+        let is_same = |it: &Process| it.session == self.session;
+        let kill = || {
+            let Some(anew) = Self::find(self.id, is_same) else { return Ok(Ok(())) };
+            anew.descriptor.as_ref().map_err(|error| *error)?;
+            Ok(anew.send_signal())
+        };
+        // SAFETY: it closes what it opens, and uses nothing else.
+        unsafe { insist(kill) }.unwrap_or(Ok(()))
     }
 }
