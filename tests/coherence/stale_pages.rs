@@ -445,6 +445,45 @@ fn a_node_does_not_mount_on_a_kernel_that_has_no_gate_for_reads() {
     farm.finish();
 }
 
+/// Starts node 0, for which no group of fanotify is free until the farm's folder has a file `free`.
+fn spawn_without_group(farm: &Farm) -> std::sync::Arc<crate::common::Node> {
+    let source = format!(
+        "#include <errno.h>\n#include <sys/syscall.h>\n#include <unistd.h>
+int fanotify_init(unsigned flags, unsigned how) {{
+    return access({:?}, F_OK) ? errno = EMFILE, -1 : syscall(SYS_fanotify_init, flags, how);
+}}",
+        farm.dir().join("free")
+    );
+    let library = compile_preload(farm, &source);
+    let node = farm.spawn(0, |mount| _ = mount.env("LD_PRELOAD", &library));
+    node.wait_for_log("fanotify");
+    node
+}
+
+#[test]
+fn nor_while_all_groups_of_fanotify_are_in_use() {
+    let farm = Farm::new(0);
+    let node = spawn_without_group(&farm);
+    wait_until("its end", || node.exit_status().is_some() || node.log().contains(allmend_rig::MOUNTED));
+    assert!(node.exit_status().is_some_and(|it| !it.success()), "it serves: {}", node.log());
+    assert!(node.log().contains("raise fs.fanotify.max_user_groups"), "{}", node.log());
+}
+
+#[test]
+fn it_mounts_with_its_gate_once_a_group_is_free() {
+    let farm = Farm::new(0);
+    let node = spawn_without_group(&farm);
+    fs::write(farm.dir().join("free"), "").unwrap();
+    node.wait_until_mounted();
+    farm.shell("echo first >0/log");
+    let log = File::open(farm.path(0, "log")).unwrap();
+    // No size can be raised after this, so only a gate can fail a read at the end.
+    _ = rustix::mount::unmount(node.root(), rustix::mount::UnmountFlags::FORCE);
+    node.wait();
+    let (_outlet, inlet) = std::io::pipe().unwrap();
+    assert!(sendfile(&inlet, &log, Some(&mut 6), 7).is_err(), "it found the old end");
+}
+
 fn farm_with_preload(source: &str) -> Farm {
     let farm = Farm::new(0);
     let library = compile_preload(&farm, source);
@@ -464,7 +503,10 @@ fn no_end_is_hidden_while_a_seek_could_be_about_to_read_it() {
 
 #[test]
 fn nor_on_a_node_that_has_no_read_gate() {
-    let farm = farm_with_preload(&without_fanotify("EMFILE"));
+    let farm = Farm::new(0);
+    let library = compile_preload(&farm, &without_fanotify("EMFILE"));
+    farm.spawn(0, |mount| _ = mount.arg("--allow-no-read-gate").env("LD_PRELOAD", &library)).wait_until_mounted();
+    farm.mount(1);
     farm.node(0).wait_for_log("without fanotify");
     let log = end_node_beside_a_seek(&farm, Signal::KILL);
     wait_until("the end to be hidden", || cached_size(&log) > 6);

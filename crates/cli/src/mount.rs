@@ -15,7 +15,7 @@ use allmend_env::net::Listener;
 use allmend_format::Protocols;
 use allmend_fs::{Config, FileId, Fs};
 use allmend_monitor::Reporter;
-use allmend_mount::{Care, Ending, Link, Session, expect_privileges};
+use allmend_mount::{Care, Ending, GateGroup, Link, Session, expect_privileges};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
 
@@ -159,6 +159,12 @@ pub struct Args {
     #[arg(long, env = "ALLMEND_WRITABLE_MAPPINGS", value_parser = clap::builder::BoolishValueParser::new())]
     #[arg(overrides_with = "writable_mappings")]
     writable_mappings: bool,
+    /// For a machine that tests over a hundred nodes: mount even if no group of fanotify is free. Then sendfile,
+    /// copy_file_range and asynchronous reads can find old bytes or an old end while this node is paused or away.
+    // It lets more than 128 nodes share a machine, with no change of its settings. Off, since those answers are wrong.
+    // Turn it on only for measurements and tests. See `journal/bugs/a-node-served-without-its-read-gate.md`.
+    #[arg(long, env = "ALLMEND_ALLOW_NO_READ_GATE", value_parser = clap::builder::BoolishValueParser::new())]
+    allow_no_read_gate: bool,
     /// Let set-user-ID and set-group-ID programs take effect. In /etc/fstab, write allow-suid.
     // It lets such programs run from the volume; there is nothing to measure. Off, since whoever can write the disk
     // could then become root here. Turn it on only if the volume holds such programs, and every node is trusted.
@@ -324,11 +330,15 @@ impl Args {
         }
         let mut quit = std::pin::pin!(quit_signal()?);
         let signals = QuitSignals::new()?;
-        tokio::select! {
+        let wait_for_room = async {
+            wait_for_ports(self.listen.into_iter().chain(self.metrics), Some(&self.dir)).await?;
+            GateGroup::obtain(self.allow_no_read_gate).await.with_context(|| format!("cannot mount on {dir}"))
+        };
+        let group = tokio::select! {
             biased;
-            waited = wait_for_ports(self.listen.into_iter().chain(self.metrics), Some(&self.dir)) => waited?,
+            group = wait_for_room => group?,
             () = &mut quit => bail!("interrupted before {url} was mounted"),
-        }
+        };
         let metrics = match self.metrics {
             Some(address) => Some(Listener::bind(address).await.with_context(|| {
                 format!("cannot serve metrics at {address}; give --metrics another address")
@@ -365,7 +375,7 @@ impl Args {
             }
         };
         let session =
-            match Session::mount(fs.clone(), &self.dir, &self.options(Some(root)), link.clone()).await {
+            match Session::mount(fs.clone(), &self.dir, &self.options(Some(root)), group, link.clone()).await {
                 Ok(session) => session,
                 Err(error) => {
                     fs.unmount().await?;

@@ -16,7 +16,7 @@ use allmend_env::{now, random, sleep};
 use allmend_format::SuperblockError;
 use allmend_fs::VolumeError;
 use allmend_iscsi::{Options, Url};
-use allmend_rig::{Cluster, Launcher, MOUNTED, Process, Program, TRUST_LOCAL_USERS};
+use allmend_rig::{ALLOW_NO_READ_GATE, is_crowd, Cluster, Launcher, MOUNTED, Process, Program, TRUST_LOCAL_USERS};
 use anyhow::{Context, Result, anyhow, ensure};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
@@ -152,6 +152,13 @@ impl Farm {
         let url = self.start_disk().await?;
         self.url = Some(url.clone());
         self.format_if_blank(&url).await?;
+        let is_crowd = is_crowd(self.args.nodes.into()) && std::env::var_os(ALLOW_NO_READ_GATE).is_none();
+        if is_crowd {
+            tracing::warn!(
+                "so many nodes cannot all have a read gate, and sendfile can find old bytes on a paused one that has none; \
+                 raise fs.fanotify.max_user_groups"
+            );
+        }
         for index in 0..self.args.nodes {
             let mount = self.mount(index);
             if !allmend_mount::is_dead(&mount) {
@@ -163,6 +170,7 @@ impl Farm {
                 command.envs(self.chap_file().map(|file| ("ALLMEND_CHAP_FILE", file)));
                 // This volume holds a user's data, so only he may open it to others.
                 command.env(TRUST_LOCAL_USERS, std::env::var_os(TRUST_LOCAL_USERS).unwrap_or("false".into()));
+                command.envs(is_crowd.then_some((ALLOW_NO_READ_GATE, "true")));
                 command.args(&self.args.mount_options);
                 command.args(self.args.rejoin.then_some("--rejoin"));
                 command.args(self.args.writable_mappings.then_some("--writable-mappings"));

@@ -25,6 +25,7 @@ mod watchdog;
 
 use allmend_fuse::{Mappings, Terms};
 
+pub use fanotify::GateGroup;
 pub use mountpoint::{Mount, MountTable, clear_dead, is_dead, seal_for_good, seal_if_empty};
 pub use privileges::expect_privileges;
 pub use rejoin::heir::Heir;

@@ -28,13 +28,14 @@ use crate::device::board::PostedUser;
 use crate::device::held_pages::announce_lost_copies;
 use crate::device::probe::probe;
 use crate::eviction::evict;
+use crate::fanotify::{GateGroup, NEEDS_GATE};
 use crate::mountpoint::{Kind, Mountpoint};
 use crate::polling::Polling;
 use crate::rejoin::heir::Heir;
 use crate::rejoin::link::{Exit, Link};
 use crate::threads::{self, spawn_blocking};
 use crate::watchdog::Watchdog;
-use crate::watchdog::gate::{Gate, NEEDS_GATE};
+use crate::watchdog::gate::Gate;
 
 /// How long a leave waits for pages to be dropped after `umount -f`. That looks at other file systems too, which may hang.
 const DROPPING_MAX: Duration = Duration::from_secs(30);
@@ -77,12 +78,13 @@ pub enum Ending {
 impl Session {
     /// Mounts `fs` on `path`, in place of a dead mount if there is one. [`Session::serve`] must follow at once.
     ///
-    /// With a `link` to a supervisor, the mount outlives this node.
+    /// With a `link` to a supervisor, the mount outlives this node. Without a `group` it has no read gate.
     #[allmend_env::boxed]
     pub async fn mount(
         fs: Rc<Fs>,
         path: &Path,
         options: &Options,
+        group: Option<GateGroup>,
         link: Option<Rc<Link>>,
     ) -> io::Result<Self> {
         // When a whole farm mounts on few machines, a call into the kernel can take seconds.
@@ -100,17 +102,11 @@ impl Session {
         let features = handshake(&*device, &first_request, terms)?;
         announce_lost_copies(&features);
         let mut unanswered = Vec::new();
-        let gate = match Gate::put_on(mountpoint.path(), &device, &mut unanswered).await {
-            Ok(gate) => Some(gate),
-            // Only a setting of the whole machine gives more groups.
-            Err(error) if error.raw_os_error() == Some(libc::EMFILE) => {
-                tracing::warn!(
-                    "without fanotify ({error}), `sendfile` can find a file's old end while this node is away; raise fs.fanotify.max_user_groups"
-                );
-                None
-            }
-            Err(error) => return Err(io::Error::other(format!("{NEEDS_GATE} ({error})"))),
+        let gate = match group {
+            Some(group) => Gate::put_on(group, mountpoint.path(), &device, &mut unanswered).await.map(Some),
+            None => Ok(None),
         };
+        let gate = gate.map_err(|error| io::Error::other(format!("{NEEDS_GATE} ({error})")))?;
         let watchdog = Watchdog::start(
             mountpoint.connection(),
             device.as_fd(),
@@ -176,6 +172,10 @@ impl Session {
             );
         }
         announce_lost_copies(&features);
+        if gate.is_none() {
+            // One that is put on now would not hold up the files that are open already.
+            allmend_env::raise_alert("this mount has no read gate, so `sendfile` can find old bytes while its node is away; mount it again".to_owned());
+        }
         let (connection, relief) = (mountpoint.connection(), Some(link.relief()));
         let watchdog =
             Watchdog::start(connection, device.as_fd(), &device.board, gate, fs.cluster(), options, relief)?;

@@ -8,7 +8,7 @@ use allmend_fuse::{Mappings, Terms, pages_for_any_write};
 use crate::device::probe::examine;
 use crate::device::{habits, request_pages_limit};
 use crate::mountpoint::Kind;
-use crate::watchdog::gate::NEEDS_GATE;
+use crate::fanotify::GateGroup;
 
 /// The versions of FUSE that brought `TMPFILE`, `STATX` and the notification that prunes inodes.
 const MINOR_TMPFILE: u32 = 37;
@@ -29,12 +29,7 @@ pub struct Finding {
 /// Those findings come first that are most likely to stop a job.
 pub fn survey(oldest_kernel: bool) -> io::Result<Vec<Finding>> {
     let agreed = examine(Terms { oldest_kernel, mappings: Mappings::AsOffered })?;
-    let has_group = match crate::fanotify::new_group(libc::FAN_CLASS_CONTENT) {
-        Err(error) if error.raw_os_error() != Some(libc::EMFILE) => {
-            return Err(io::Error::other(format!("{NEEDS_GATE} ({error})")));
-        }
-        group => group.is_ok(),
-    };
+    let has_group = GateGroup::if_free()?.is_some();
     let (has, habits) = (|wanted| agreed.features & wanted != 0, habits::seen());
     let is_new = |is_there: bool| is_there && !oldest_kernel;
     let has_loop_device = agreed.kind() == Kind::Block && std::path::Path::new("/dev/loop-control").exists();
@@ -54,7 +49,7 @@ pub fn survey(oldest_kernel: bool) -> io::Result<Vec<Finding>> {
         finding(
             "a free group of fanotify",
             has_group,
-            "sendfile and copy_file_range can stop at a file's old end while the node is away; raise fs.fanotify.max_user_groups",
+            "no further node can mount; raise fs.fanotify.max_user_groups",
         ),
         finding(
             "large requests",

@@ -17,6 +17,15 @@ pub use wait::until;
 /// The variable that lets a node mount a disk which asks for no secret. Unlike the flag, older releases ignore it.
 pub const TRUST_LOCAL_USERS: &str = "ALLMEND_TRUST_LOCAL_USERS";
 
+/// The variable for `--allow-no-read-gate`. Older releases ignore it, and always allow that.
+pub const ALLOW_NO_READ_GATE: &str = "ALLMEND_ALLOW_NO_READ_GATE";
+
+/// Whether so many `nodes` cannot all have a group of fanotify on this machine, with some to spare for those that restart.
+pub fn is_crowd(nodes: usize) -> bool {
+    let limit = std::fs::read_to_string("/proc/sys/fs/fanotify/max_user_groups").unwrap_or_default();
+    nodes > limit.trim().parse().unwrap_or(128) * 3 / 4
+}
+
 /// The variable for `--buffered`. Older releases ignore it, and always buffer.
 pub const BUFFERED: &str = "ALLMEND_BUFFERED";
 
