@@ -1,6 +1,5 @@
 //! After `umount -f` the newest kernels take no notification. No program may go on loading from a mapping even so.
 
-use allmend_env::known_race;
 use rustix::mount::{UnmountFlags, unmount};
 
 use crate::common::{Farm, wait_until};
@@ -106,12 +105,9 @@ fn nor_does_a_job_whose_node_was_paused_or_killed_just_before() {
     }
 }
 
-/// It fires only on a kernel that takes no notification then.
 #[test]
 fn nor_does_one_that_has_never_had_the_descriptor() {
-    known_race("pages-stay-behind-a-busy-one", "the page is still there", || {
-        load_after("map(); os.close(fd); leave_parent(); os.setsid()");
-    });
+    load_after("map(); os.close(fd); leave_parent(); os.setsid()");
 }
 
 #[test]

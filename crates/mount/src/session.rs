@@ -24,7 +24,7 @@ use zerocopy::FromBytes;
 use crate::Options;
 use crate::callers::procfs::Procfs;
 use crate::device::Device;
-use crate::device::board::PostedUser;
+use crate::device::board::List;
 use crate::device::held_pages::announce_lost_copies;
 use crate::device::probe::probe;
 use crate::eviction::evict;
@@ -284,18 +284,14 @@ impl Session {
                 let place = Arc::clone(&mountpoint);
                 let drop_pages = async {
                     let notices = device.board.notices();
-                    let is_due = |it: &PostedUser| {
-                        !notices.has_evicted.load(SeqCst) && adapter.may_keep_pages(NodeId(it.inode))
-                    };
-                    let users = Vec::from_iter(notices.users().filter(is_due));
-                    let are_gone = device.drop_pages_of_open_files().await;
-                    let dropped = spawn_blocking(move || {
-                        if place.may_be_kept() {
-                            evict(place.connection(), are_gone, &users, std::process::id());
-                        }
-                    })
-                    .await;
-                    dropped.inspect(|()| notices.has_evicted.store(true, SeqCst))
+                    let is_due = |it: &NodeId| !notices.has_evicted.load(SeqCst) && adapter.may_keep_pages(*it);
+                    let inodes = notices.inodes(List::Open).filter(is_due).map(|it| it.0).collect();
+                    let (are_gone, connection) = (device.drop_pages_of_open_files().await, place.connection());
+                    if spawn_blocking(move || place.may_be_kept()).await? {
+                        evict(connection, are_gone, inodes).await?;
+                    }
+                    notices.has_evicted.store(true, SeqCst);
+                    io::Result::Ok(())
                 };
                 if !matches!(timeout(DROPPING_MAX, drop_pages).await, Ok(Ok(()))) {
                     adapter

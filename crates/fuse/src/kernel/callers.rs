@@ -146,16 +146,6 @@ pub trait Callers {
     /// The sender of a read-ahead does not wait, and may also be gone.
     fn killed(&self, thread: u32, may_be_gone: bool) -> LocalBoxFuture<'static, ()>;
 
-    /// The process group of `thread`, and whether that thread is its process's first. This is no look, and is cheap.
-    fn group_of(&self, thread: u32) -> (u32, bool) {
-        (thread, true)
-    }
-
-    /// Whether no process is left of this `group`.
-    fn has_group_ended(&self, _group: u32) -> bool {
-        true
-    }
-
     /// Whether no thread has this id any more.
     fn has_ended(&self, _thread: u32) -> bool {
         false

@@ -28,28 +28,11 @@ pub trait Watchdog {
     /// Has the pages of an inode dropped if the lease ends, for as long as the result lives. `None` if only the node can.
     fn post_pages(&self, inode: NodeId, kind: PageKind) -> Option<Posted>;
 
-    /// Has the end of an open file hidden if the node ends, for as long as the result lives. If its pages cannot be
-    /// dropped then, that `user` is killed.
-    fn post(&self, inode: NodeId, user: Option<User>) -> Option<Posted>;
+    /// Has the end of an open file hidden if the node ends, for as long as the result lives.
+    fn post(&self, inode: NodeId) -> Option<Posted>;
 
     /// Keeps the size of `inode` as it is until `thread` has run, if the node ends while the result lives.
     fn post_seek(&self, inode: NodeId, thread: u32) -> Option<Posted>;
-}
-
-/// A process group that has had a descriptor, and so may have mapped its file.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct User {
-    /// Zero if it is outside the node's PID namespace.
-    pub group: u32,
-    /// A thread that was in it.
-    pub thread: u32,
-    /// Whether that is its process's first, and no other in the group is known to have had the descriptor. Of the
-    /// others, only those that are younger than the descriptor can then have it.
-    pub is_alone: bool,
-    /// A moment at which those ids were theirs.
-    pub known_at: Instant,
-    /// The descriptor was opened no earlier.
-    pub opened_at: Instant,
 }
 
 /// What an inode's pages are to the watchdog.

@@ -1,4 +1,4 @@
-//! Which process and which group a thread belongs to, by system calls that are cheap enough for each `open`.
+//! Which process group a thread belongs to, by a system call that is cheap enough for each `open`.
 
 /// Zero stands for a group whose leader is outside our namespace.
 #[allow(unsafe_code, reason = "rustix takes no answer of 0")]
@@ -7,11 +7,4 @@ pub fn group_of(thread: u32) -> u32 {
     let group = if thread == 0 { 0 } else { unsafe { libc::getpgid(thread as libc::pid_t) } };
     // One that has gone is in no group, and no group has the id of a thread that was not its leader.
     u32::try_from(group).unwrap_or(thread)
-}
-
-/// Whether `thread` has its process's id.
-#[allow(unsafe_code, reason = "neither libc nor rustix wraps this call")]
-pub fn is_first_thread(thread: u32) -> bool {
-    // SAFETY: it takes only numbers, and sends no signal.
-    unsafe { libc::syscall(libc::SYS_tgkill, thread, thread, 0) == 0 }
 }

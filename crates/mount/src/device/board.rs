@@ -15,9 +15,8 @@ use std::{io, ptr};
 
 use allmend_env::Instant;
 use allmend_fuse::protocol::abi::NodeId;
-use allmend_fuse::{OPEN_MAX, User};
+use allmend_fuse::OPEN_MAX;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
-use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 /// One for each descriptor. No kernel has more threads than that either (`PID_MAX_LIMIT`).
 const PLACES: usize = OPEN_MAX;
@@ -56,8 +55,6 @@ pub struct Notices {
     lists: [Places; LISTS],
     /// The thread of each seek.
     seekers: [AtomicU32; PLACES],
-    /// For each place of [`List::Open`].
-    users: [[AtomicU64; 3]; PLACES],
     has_left: AtomicBool,
     /// Whether the node or its watchdog has seen to the pages that the end of the connection has left.
     pub has_evicted: AtomicBool,
@@ -67,27 +64,6 @@ struct Places {
     used: AtomicU64,
     /// Zero where a place is vacant.
     inodes: [AtomicU64; PLACES],
-}
-
-/// A [`User`] of an inode, in a form that can pass between processes.
-#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable)]
-#[repr(C)]
-pub struct PostedUser {
-    pub inode: u64,
-    words: [u64; 3],
-}
-
-impl PostedUser {
-    pub fn user(&self) -> User {
-        let [ids, known_at, opened_at] = self.words;
-        User {
-            group: (ids >> 32) as u32,
-            thread: ids as u32,
-            is_alone: known_at & 1 != 0,
-            known_at: Instant::from_nanos(known_at >> 1),
-            opened_at: Instant::from_nanos(opened_at),
-        }
-    }
 }
 
 /// Keeps an inode in a list of the board.
@@ -130,16 +106,6 @@ impl Board {
     pub fn post_seek(self: &Rc<Self>, inode: NodeId, thread: u32) -> Option<Posted> {
         self.post(List::Sought, inode)
             .inspect(|Posted(.., place)| self.notices.seekers[*place].store(thread, SeqCst))
-    }
-
-    /// Says that `inode` is open, and that `user` has had the descriptor.
-    pub fn post_open(self: &Rc<Self>, inode: NodeId, user: User) -> Option<Posted> {
-        let ids = u64::from(user.group) << 32 | u64::from(user.thread);
-        let words =
-            [ids, user.known_at.as_nanos() << 1 | u64::from(user.is_alone), user.opened_at.as_nanos()];
-        self.post(List::Open, inode).inspect(|Posted(.., place)| {
-            self.notices.users[*place].iter().zip(words).for_each(|(word, value)| word.store(value, Relaxed));
-        })
     }
 
     /// Says that the node has hidden the ends of its open files before it gave up their locks.
@@ -195,13 +161,8 @@ impl Notices {
         Some(self.list(list).inodes[place as usize].load(SeqCst)).filter(|id| *id != 0).map(NodeId)
     }
 
-    /// Who may have mapped which inode.
-    pub fn users(&self) -> impl Iterator<Item = PostedUser> {
-        let user = |place: u64| {
-            let words = self.users[place as usize].each_ref().map(|word| word.load(Relaxed));
-            Some(PostedUser { inode: self.inode_at(List::Open, place)?.0, words }).filter(|_| words[0] != 0)
-        };
-        (0..self.places_used(List::Open)).filter_map(user)
+    pub fn inodes(&self, list: List) -> impl Iterator<Item = NodeId> {
+        (0..self.places_used(list)).filter_map(move |place| self.inode_at(list, place))
     }
 
     pub fn has_left(&self) -> bool {

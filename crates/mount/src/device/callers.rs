@@ -6,11 +6,11 @@ use std::ops::Range;
 use allmend_fuse::{Buffer, Callers, Check, Credentials, Place, Purpose, Sight, Transfer, Write, WriteCall};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use rustix::process::{Pid, test_kill_process, test_kill_process_group};
+use rustix::process::{Pid, test_kill_process};
 
 use super::Device;
 use crate::callers::priority::LOAN;
-use crate::callers::{checks, groups, looks, procfs, purposes, syscall, writers};
+use crate::callers::{checks, looks, procfs, purposes, syscall, writers};
 use crate::threads::spawn_blocking;
 
 /// How long a look at a caller's memory may take. The guess that then stands is the one that loses no data.
@@ -215,15 +215,6 @@ impl Callers for Device {
 
     fn killed(&self, thread: u32, may_be_gone: bool) -> LocalBoxFuture<'static, ()> {
         procfs::killed(thread, may_be_gone).boxed_local()
-    }
-
-    fn group_of(&self, thread: u32) -> (u32, bool) {
-        (groups::group_of(thread), groups::is_first_thread(thread))
-    }
-
-    fn has_group_ended(&self, group: u32) -> bool {
-        Pid::from_raw(group as i32)
-            .is_some_and(|it| test_kill_process_group(it) == Err(rustix::io::Errno::SRCH))
     }
 
     fn has_ended(&self, thread: u32) -> bool {

@@ -1,6 +1,6 @@
 //! The adapter's notices for the watchdog, which go on the board that both share.
 
-use allmend_fuse::{Kernel, NodeId, PageKind, Posted, User, Watchdog};
+use allmend_fuse::{Kernel, NodeId, PageKind, Posted, Watchdog};
 
 use super::Device;
 use super::board::List;
@@ -20,8 +20,8 @@ impl Watchdog for Device {
         Some(Box::new(self.board.is_watched.get().then(|| self.board.post(list, inode))??))
     }
 
-    fn post(&self, inode: NodeId, user: Option<User>) -> Option<Posted> {
-        Some(Box::new(self.board.post_open(inode, user.unwrap_or_default())?))
+    fn post(&self, inode: NodeId) -> Option<Posted> {
+        Some(Box::new(self.board.post(List::Open, inode)?))
     }
 
     fn post_seek(&self, inode: NodeId, thread: u32) -> Option<Posted> {

@@ -4,7 +4,7 @@
 //! (`fuse_file_mmap`). So the node borrows the descriptors that programs have. That takes the right to trace them.
 //!
 //! Through a descriptor that uses the page cache, no page goes that is in use. Its holder is then killed, since it could load old
-//! bytes for ever. So is whoever may have mapped such a file, or one that has no descriptor left (`rejoin/jobs/mappers.rs`).
+//! bytes for ever. So is whoever has mapped such a file, or one that has no descriptor left (`rejoin/jobs/mappers.rs`).
 //!
 //! Likewise, to remove a directory's ACL makes the kernel forget the one that it has, though that fails (`fuse_set_acl`).
 

@@ -1,8 +1,7 @@
 //! A short-lived process that does what [`eviction`](crate::eviction) does, if `umount -f` comes before the watchdog has
 //! dropped the pages of a silent or dead node.
 //!
-//! That work allocates, so the watchdog starts the node's program for it. Its input is a [`Head`], the inodes that have pages,
-//! and then the users of all descriptors.
+//! That work allocates, so the watchdog starts the node's program for it. Its input is a [`Head`], and then the inodes that have pages.
 
 #![allow(unsafe_code)]
 
@@ -16,7 +15,7 @@ use std::ptr;
 use rustix::fs::{MemfdFlags, SeekFrom, memfd_create, seek};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::device::board::{List, Notices, PostedUser};
+use crate::device::board::{List, Notices};
 use crate::mountpoint::Connection;
 
 /// The name by which the node's program is run for this.
@@ -27,8 +26,6 @@ const NAME: &CStr = c"allmend-evictor";
 struct Head {
     major: u32,
     minor: u32,
-    node: u32,
-    inodes: u32,
 }
 
 /// Makes this process that one, for the inodes in these `lists`. It does not allocate, and returns only if it fails.
@@ -36,20 +33,13 @@ pub fn become_one(
     notices: &Notices,
     lists: &[List],
     connection: Connection,
-    node: u32,
 ) -> rustix::io::Result<()> {
     let input = memfd_create(NAME, MemfdFlags::empty())?;
-    let (write, mut inodes) = (|bytes: &[u8]| rustix::io::write(&input, bytes).map(drop), 0);
-    seek(&input, SeekFrom::Start(size_of::<Head>() as u64))?;
+    let (write, Connection { major, minor }) = (|bytes: &[u8]| rustix::io::write(&input, bytes), connection);
+    write(Head { major, minor }.as_bytes())?;
     for &list in lists {
-        for inode in (0..notices.places_used(list)).filter_map(|place| notices.inode_at(list, place)) {
-            write(inode.0.as_bytes())?;
-            inodes += 1;
-        }
+        notices.inodes(list).try_for_each(|inode| write(inode.0.as_bytes()).map(drop))?;
     }
-    notices.users().try_for_each(|user| write(user.as_bytes()))?;
-    let Connection { major, minor } = connection;
-    rustix::io::pwrite(&input, Head { major, minor, node, inodes }.as_bytes(), 0)?;
     seek(&input, SeekFrom::Start(0))?;
     // SAFETY: plain system calls, with lists that end in null.
     unsafe {
@@ -64,15 +54,11 @@ pub fn is_one() -> bool {
     std::env::args_os().next().is_some_and(|name| name.as_bytes() == NAME.to_bytes())
 }
 
-/// For such a process: the mount, the users of its files with pages, and its node.
-pub fn begin() -> Option<(Connection, Vec<PostedUser>, u32)> {
+/// For such a process: the mount, and its inodes that have pages.
+pub fn begin() -> Option<(Connection, HashSet<u64>)> {
     rustix::thread::set_name(c"fuse-watchdog").ok()?;
     let mut input = Vec::new();
     std::io::stdin().read_to_end(&mut input).ok()?;
-    let (Head { major, minor, node, inodes }, rest) = Head::read_from_prefix(&input).ok()?;
-    let (inodes, users) = rest.split_at_checked(inodes as usize * size_of::<u64>())?;
-    let inodes = HashSet::<u64>::from_iter(inodes.chunks(size_of::<u64>()).flat_map(u64::read_from_bytes));
-    let users = users.chunks(size_of::<PostedUser>()).flat_map(PostedUser::read_from_bytes);
-    let users = Vec::from_iter(users.filter(|it| inodes.contains(&it.inode)));
-    Some((Connection { major, minor }, users, node))
+    let (Head { major, minor }, inodes) = Head::read_from_prefix(&input).ok()?;
+    Some((Connection { major, minor }, inodes.chunks(size_of::<u64>()).flat_map(u64::read_from_bytes).collect()))
 }

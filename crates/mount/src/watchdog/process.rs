@@ -267,7 +267,7 @@ impl Watch<'_> {
             && self.gate.get().is_some_and(Gate::is_needed);
         match is_due.then(|| self.fork()) {
             Some(0) => {
-                _ = evictor::become_one(notices, WITH_PAGES, self.connection, self.node as u32);
+                _ = evictor::become_one(notices, WITH_PAGES, self.connection);
                 // SAFETY: it ends the process.
                 unsafe { libc::_exit(1) }
             }
@@ -278,9 +278,7 @@ impl Watch<'_> {
 
     /// Makes the kernel discard the replies that would start a timeout after the lease. It takes a microsecond for each busy thread.
     fn expire_grants(&self) {
-        let places = 0..self.notices.places_used(List::Granted);
-        let inodes = places.filter_map(|place| self.notices.inode_at(List::Granted, place));
-        inodes.for_each(|inode| self.kernel.expire_attributes(inode));
+        self.notices.inodes(List::Granted).for_each(|inode| self.kernel.expire_attributes(inode));
     }
 
     /// Notes whether pages may lie behind busy ones. False while the `sweeps` have yet to show that.

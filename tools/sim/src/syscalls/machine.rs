@@ -469,7 +469,7 @@ impl allmend_fuse::Watchdog for Machine {
         None
     }
 
-    fn post(&self, _inode: NodeId, _user: Option<allmend_fuse::User>) -> Option<Posted> {
+    fn post(&self, _inode: NodeId) -> Option<Posted> {
         None
     }
 

@@ -83,6 +83,11 @@ impl Adapter {
         self.cache.has_missed_pages.get() || !self.cache.inodes.borrow().open_with_pages().is_empty()
     }
 
+    /// Whether it may have pages of `inode`, also if it has heeded no drop since the connection ended.
+    pub fn may_keep_pages(&self, inode: crate::NodeId) -> bool {
+        self.cache.has_missed_pages.get() || self.inode(inode).is_ok_and(|it| !it.filled.is_empty())
+    }
+
     /// Whether the kernel may show the ACL of a directory without a request.
     pub fn has_open_directories(&self) -> bool {
         self.handles.len() > self.handles.open_files().len()

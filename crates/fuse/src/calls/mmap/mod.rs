@@ -4,4 +4,3 @@ pub mod lost_copies;
 pub mod pinned;
 pub mod shared_memory;
 pub mod stores;
-pub mod users;

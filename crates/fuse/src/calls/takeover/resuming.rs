@@ -20,13 +20,13 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::descriptors::{Descriptor, open_inodes};
 use super::verdict::{LOST_STORES, Verdict};
-use super::{Member, Phase, RESENT, Succession};
+use super::{Phase, RESENT, Succession};
 use crate::cache::inodes::Inode;
 use crate::cache::pages::WHOLE_FILE;
 use crate::cache::to_wire;
 use crate::calls::Adapter;
 use crate::calls::handles::rights_for;
-use crate::kernel::{User, WAIT_FOR_UNSEEN};
+use crate::kernel::WAIT_FOR_UNSEEN;
 use crate::protocol::abi::NodeId;
 use crate::tables::{Field, Note};
 
@@ -289,10 +289,7 @@ impl Adapter {
             // Before the inode counts as open, since news may then raise its size.
             self.succession().ends.compare(inode, *descriptor, attr.size);
             let mapper = self.mapper_for(inode, flags).await;
-            let (Member { thread, group }, [known_at, _]) =
-                (descriptor.opener(), self.succession().times_of(*descriptor));
-            let opener = User { group, thread, is_alone: false, known_at, opened_at: known_at };
-            self.handles.as_number(number, || self.opened(inode, handle, flags, mapper, opener));
+            self.handles.as_number(number, || self.opened(inode, handle, flags, mapper));
             let open = self.handle(number).expect("it was added");
             open.may_be_in_a_call.set(descriptor.may_be_in_a_call());
             open.written_ahead.set(super::ahead::WrittenAhead::through(inode.id, &self.succession().tables));

@@ -3,6 +3,7 @@
 //! A look at a process can wait for a call that it has under way, and that call may be waiting for this very takeover. So
 //! each is looked at by itself, and one that does not answer is reported as such.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use allmend_env::timeout;
@@ -13,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use crate::callers::holders::number_of;
 use crate::callers::looks::{numbers_in, read};
 use crate::callers::procfs::field;
-use crate::callers::syscall::maps;
+use crate::callers::syscall::{hex, maps};
 use crate::mountpoint::Connection;
 use crate::rejoin::processes::Process;
 use crate::threads::spawn_blocking;
@@ -40,10 +41,26 @@ pub async fn find(connection: Connection) -> std::io::Result<Vec<Holder>> {
     Ok(holders)
 }
 
-fn files_held(process: u32, connection: Connection) -> Vec<Held> {
-    // The first thread may have exited, and then shows nothing.
+/// The first thread may have exited, and then shows nothing.
+pub fn live_thread_of(process: u32) -> u32 {
     let is_alive = |thread: &u32| Process::of(*thread).is_some_and(|it| it.has_memory);
-    let thread = numbers_in(&format!("/proc/{process}/task")).find(is_alive).unwrap_or(process);
+    numbers_in(&format!("/proc/{process}/task")).find(is_alive).unwrap_or(process)
+}
+
+/// The files of the mount with this `connection` that `thread` has mapped, and at which addresses.
+pub fn mappings_of(thread: u32, connection: Connection) -> Vec<(Range<u64>, Held)> {
+    let own = format!("{:02x}:{:02x}", connection.major, connection.minor);
+    let mapped = |line: &str| {
+        let mut words = line.split_ascii_whitespace();
+        let ((start, end), rights) = (words.next()?.split_once('-')?, words.next()?);
+        (words.nth(1)? == own).then_some(())?;
+        Some((hex(start)?..hex(end)?, Held { number: words.next()?.parse().ok()?, can_store: rights.ends_with('s') }))
+    };
+    maps(thread).lines().filter_map(mapped).collect()
+}
+
+fn files_held(process: u32, connection: Connection) -> Vec<Held> {
+    let thread = live_thread_of(process);
     let open = |descriptor| {
         number_of(&format!("/proc/{thread}/fd/{descriptor}"), connection)?;
         let info = read(thread, &format!("fdinfo/{descriptor}"))?;
@@ -54,16 +71,8 @@ fn files_held(process: u32, connection: Connection) -> Vec<Held> {
     let mut open = Vec::from_iter(numbers_in(&format!("/proc/{thread}/fd")).filter_map(open));
     open.sort_by_key(|(file, _)| file.number);
     open.dedup_by(|a, b| a.0.number == b.0.number && are_copies(thread, a.1, b.1));
-    let own = format!("{:02x}:{:02x}", connection.major, connection.minor);
-    let mapped = |line: &str| {
-        let mut words = line.split_ascii_whitespace();
-        let (rights, device) = (words.nth(1)?, words.nth(1)?);
-        let can_store = rights.ends_with('s');
-        (device == own).then_some(())?;
-        Some(Held { number: words.next()?.parse().ok()?, can_store })
-    };
     let mut files = Vec::from_iter(open.into_iter().map(|(file, _)| file));
-    for file in maps(thread).lines().filter_map(mapped) {
+    for (_, file) in mappings_of(thread, connection) {
         match files.binary_search_by_key(&file.number, |it| it.number) {
             Ok(index) => files[index].can_store |= file.can_store,
             Err(index) => files.insert(index, file),

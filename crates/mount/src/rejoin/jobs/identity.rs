@@ -17,7 +17,7 @@ use crate::threads::spawn_blocking;
 const LOOK_MAX: Duration = Duration::from_secs(1);
 
 /// It is rounded down to a tick.
-pub fn start_of(process: u32) -> Option<Instant> {
+fn start_of(process: u32) -> Option<Instant> {
     /// Counted from the state.
     const START_TIME: usize = 19;
     let line = String::from_utf8_lossy(&read(process, "stat")?).into_owned();

@@ -356,7 +356,7 @@ impl Watchdog for Slow {
         None
     }
 
-    fn post(&self, _inode: NodeId, _user: Option<crate::User>) -> Option<Posted> {
+    fn post(&self, _inode: NodeId) -> Option<Posted> {
         None
     }
 
