@@ -505,7 +505,8 @@ fn no_end_is_hidden_while_a_seek_could_be_about_to_read_it() {
 fn nor_on_a_node_that_has_no_read_gate() {
     let farm = Farm::new(0);
     let library = compile_preload(&farm, &without_fanotify("EMFILE"));
-    farm.spawn(0, |mount| _ = mount.arg("--allow-no-read-gate").env("LD_PRELOAD", &library)).wait_until_mounted();
+    farm.spawn(0, |mount| _ = mount.arg("--allow-no-read-gate").env("LD_PRELOAD", &library))
+        .wait_until_mounted();
     farm.mount(1);
     farm.node(0).wait_for_log("without fanotify");
     let log = end_node_beside_a_seek(&farm, Signal::KILL);

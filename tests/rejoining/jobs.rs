@@ -122,21 +122,23 @@ status = os.waitpid(step, os.WUNTRACED)[1]; say('stopped' if os.WIFSTOPPED(statu
     rig.finish();
 }
 
-#[test]
-fn a_stranger_is_not_killed_that_has_been_given_a_losers_id() {
-    let rig = Rig::buffering();
-    let _writer = loser(&rig, "lose(); pause()");
-    let agent = rig.job(
-        "import ctypes, struct
+pub const CHILD_WITH_ID: &str = "import ctypes, struct
 def child_with_id(id, work):
     ids = ctypes.c_int(id); arguments = struct.pack('11Q', 0, 0, 0, 0, 17, 0, 0, 0, ctypes.addressof(ids), 1, 0)
     CLONE3 = 435; pid = ctypes.PyDLL(None).syscall(CLONE3, arguments, ctypes.c_long(len(arguments)))
     if pid == 0: work(); os._exit(0)
     assert pid == id
-first = child(lambda: (os.setsid(), os.stat('lost'), pause()))
+";
+
+#[test]
+fn a_stranger_is_not_killed_that_has_been_given_a_losers_id() {
+    let rig = Rig::buffering();
+    let _writer = loser(&rig, "lose(); pause()");
+    let agent = rig.job(&format!(
+        "{CHILD_WITH_ID}first = child(lambda: (os.setsid(), os.stat('lost'), pause()))
 say(ending(first)); time.sleep(0.05)  # Linux counts a start in hundredths of a second.
-child_with_id(first, lambda: (os.setsid(), pause('stranger'))); say(ending(first))",
-    );
+child_with_id(first, lambda: (os.setsid(), pause('stranger'))); say(ending(first))"
+    ));
     rig.replace_node(Fault::Kill, || {
         agent.go("half");
         agent.wait_for_log("at stranger");

@@ -18,6 +18,7 @@ mod refusals;
 pub mod rig;
 mod rolling;
 mod shell_jobs;
+mod shortages;
 mod snapshots;
 mod supervisor;
 mod survivors;

@@ -375,7 +375,8 @@ impl Args {
             }
         };
         let session =
-            match Session::mount(fs.clone(), &self.dir, &self.options(Some(root)), group, link.clone()).await {
+            match Session::mount(fs.clone(), &self.dir, &self.options(Some(root)), group, link.clone()).await
+            {
                 Ok(session) => session,
                 Err(error) => {
                     fs.unmount().await?;

@@ -16,7 +16,9 @@ use allmend_env::{now, random, sleep};
 use allmend_format::SuperblockError;
 use allmend_fs::VolumeError;
 use allmend_iscsi::{Options, Url};
-use allmend_rig::{ALLOW_NO_READ_GATE, is_crowd, Cluster, Launcher, MOUNTED, Process, Program, TRUST_LOCAL_USERS};
+use allmend_rig::{
+    ALLOW_NO_READ_GATE, Cluster, Launcher, MOUNTED, Process, Program, TRUST_LOCAL_USERS, is_crowd,
+};
 use anyhow::{Context, Result, anyhow, ensure};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};

@@ -30,5 +30,8 @@ pub fn main_of_evictor() -> Option<ExitCode> {
     let Some((connection, inodes)) = evictor::is_one().then(evictor::begin)? else {
         return Some(ExitCode::FAILURE);
     };
-    Some(allmend_env::block_on(evict(connection, false, inodes)).map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS))
+    Some(
+        allmend_env::block_on(evict(connection, false, inodes))
+            .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS),
+    )
 }

@@ -13,7 +13,8 @@ const POLL: Duration = Duration::from_millis(10);
 
 pub const NEEDS_GATE: &str = "a node needs fanotify's permission events; use a kernel with CONFIG_FANOTIFY_ACCESS_PERMISSIONS, and allow fanotify_init and fanotify_mark";
 
-const NEEDS_GROUP: &str = "all of root's groups of fanotify are in use, and a node needs one; raise fs.fanotify.max_user_groups";
+const NEEDS_GROUP: &str =
+    "all of root's groups of fanotify are in use, and a node needs one; raise fs.fanotify.max_user_groups";
 
 /// How long a new node waits for a group. Nodes that are leaving give theirs back.
 const FIRST_GROUP_MAX: Duration = Duration::from_secs(20);
@@ -28,7 +29,9 @@ impl GateGroup {
         match attempt() {
             Some(group) => return group.map(Some),
             None if is_optional => {
-                tracing::warn!("without fanotify, `sendfile` can find old bytes or a file's old end while this node is away: {NEEDS_GROUP}");
+                tracing::warn!(
+                    "without fanotify, `sendfile` can find old bytes or a file's old end while this node is away: {NEEDS_GROUP}"
+                );
                 return Ok(None);
             }
             None => tracing::info!("waiting for a group of fanotify, since all of root's are in use"),

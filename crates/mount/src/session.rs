@@ -284,9 +284,11 @@ impl Session {
                 let place = Arc::clone(&mountpoint);
                 let drop_pages = async {
                     let notices = device.board.notices();
-                    let is_due = |it: &NodeId| !notices.has_evicted.load(SeqCst) && adapter.may_keep_pages(*it);
+                    let is_due =
+                        |it: &NodeId| !notices.has_evicted.load(SeqCst) && adapter.may_keep_pages(*it);
                     let inodes = notices.inodes(List::Open).filter(is_due).map(|it| it.0).collect();
-                    let (are_gone, connection) = (device.drop_pages_of_open_files().await, place.connection());
+                    let (are_gone, connection) =
+                        (device.drop_pages_of_open_files().await, place.connection());
                     if spawn_blocking(move || place.may_be_kept()).await? {
                         evict(connection, are_gone, inodes).await?;
                     }

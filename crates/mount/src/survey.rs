@@ -7,8 +7,8 @@ use allmend_fuse::{Mappings, Terms, pages_for_any_write};
 
 use crate::device::probe::examine;
 use crate::device::{habits, request_pages_limit};
-use crate::mountpoint::Kind;
 use crate::fanotify::GateGroup;
+use crate::mountpoint::Kind;
 
 /// The versions of FUSE that brought `TMPFILE`, `STATX` and the notification that prunes inodes.
 const MINOR_TMPFILE: u32 = 37;

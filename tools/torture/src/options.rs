@@ -162,6 +162,7 @@ impl Options {
         command.env(WRITABLE_MAPPINGS, self.writable_mappings.contains(node).to_string());
         // A node that confirms every change has less to get wrong.
         command.env(BUFFERED, (node % 4 != 3).to_string());
+        command.envs(allmend_rig::is_crowd(self.nodes).then_some((allmend_rig::ALLOW_NO_READ_GATE, "true")));
         command.args(&self.mount_args);
     }
 

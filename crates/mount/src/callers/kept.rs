@@ -34,9 +34,9 @@ impl Kept {
         let length = kept.and_then(|(_, file)| file.read_at(buffer, 0).ok()).or_else(|| {
             let file = File::open(format!("/proc/{thread}/{}", self.name)).map(Arc::new);
             file.iter().for_each(|file| *place() = Some((thread, file.clone())));
-            Look::of(file.and_then(|file| file.read_at(buffer, 0))).answer().unwrap_or_else(|_| {
-                looks::read(thread, self.name)?.as_slice().read(buffer).ok()
-            })
+            Look::of(file.and_then(|file| file.read_at(buffer, 0)))
+                .answer()
+                .unwrap_or_else(|_| looks::read(thread, self.name)?.as_slice().read(buffer).ok())
         })?;
         Some(&buffer[..length])
     }

@@ -196,7 +196,9 @@ async fn state(thread: u32) -> Option<(u8, [u64; 2])> {
             letter => return Some((letter, [0; 2])),
         }
         // Not on this thread: `do_task_stat` waits for a process that is in `execve`, and that may come to wait for us.
-        if let Ok(Ok(Ok(Some(state)))) = timeout(BLOCKED_MAX, spawn_blocking(move || read_state(thread))).await {
+        if let Ok(Ok(Ok(Some(state)))) =
+            timeout(BLOCKED_MAX, spawn_blocking(move || read_state(thread))).await
+        {
             return Some(state);
         }
         sleep(POLL).await;
@@ -243,7 +245,8 @@ pub async fn killed(thread: u32, may_be_gone: bool) {
 
 /// Whether `thread` has ended, be it reaped or not.
 fn is_gone(thread: u32) -> bool {
-    let has_ended = |status: Vec<u8>| field(&status, "State:").is_some_and(|it| it.trim().starts_with(['Z', 'X']));
+    let has_ended =
+        |status: Vec<u8>| field(&status, "State:").is_some_and(|it| it.trim().starts_with(['Z', 'X']));
     read(thread, "status").is_none_or(has_ended)
 }
 

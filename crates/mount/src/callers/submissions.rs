@@ -131,10 +131,9 @@ fn copy_from_ring(process: Pid, fd: i32, offset: u64, length: usize) -> std::io:
     let copy = std::fs::File::from(rustix::fs::memfd_create("ring", rustix::fs::MemfdFlags::CLOEXEC)?);
     // SAFETY: the kernel chooses the address. Only it reads there, so a missing page gives an error and no signal.
     unsafe {
-        let start =
-            mmap(std::ptr::null_mut(), length, ProtFlags::READ, MapFlags::SHARED, &ring, offset)
-                // The kernel says `ENOMEM` of a part that the ring lacks.
-                .map_err(std::io::Error::other)?;
+        let start = mmap(std::ptr::null_mut(), length, ProtFlags::READ, MapFlags::SHARED, &ring, offset)
+            // The kernel says `ENOMEM` of a part that the ring lacks.
+            .map_err(std::io::Error::other)?;
         libc::write(copy.as_raw_fd(), start, length);
         munmap(start, length)?;
     }

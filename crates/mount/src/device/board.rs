@@ -14,8 +14,8 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::{io, ptr};
 
 use allmend_env::Instant;
-use allmend_fuse::protocol::abi::NodeId;
 use allmend_fuse::OPEN_MAX;
+use allmend_fuse::protocol::abi::NodeId;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 
 /// One for each descriptor. No kernel has more threads than that either (`PID_MAX_LIMIT`).

@@ -34,7 +34,9 @@ pub fn drop_pages(connection: Connection, are_gone: bool, mut is_emptied: impl F
             if !is_file_of(connection, CWD, &format!("{list}/{fd}")) {
                 drop_acl(connection, Path::new(&format!("{list}/{fd}")));
             } else if !are_gone {
-                drop_through_copy(connection, process as i32, fd as i32).into_iter().for_each(&mut is_emptied);
+                drop_through_copy(connection, process as i32, fd as i32)
+                    .into_iter()
+                    .for_each(&mut is_emptied);
             }
         }
     }

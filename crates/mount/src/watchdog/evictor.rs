@@ -29,11 +29,7 @@ struct Head {
 }
 
 /// Makes this process that one, for the inodes in these `lists`. It does not allocate, and returns only if it fails.
-pub fn become_one(
-    notices: &Notices,
-    lists: &[List],
-    connection: Connection,
-) -> rustix::io::Result<()> {
+pub fn become_one(notices: &Notices, lists: &[List], connection: Connection) -> rustix::io::Result<()> {
     let input = memfd_create(NAME, MemfdFlags::empty())?;
     let (write, Connection { major, minor }) = (|bytes: &[u8]| rustix::io::write(&input, bytes), connection);
     write(Head { major, minor }.as_bytes())?;
@@ -60,5 +56,8 @@ pub fn begin() -> Option<(Connection, HashSet<u64>)> {
     let mut input = Vec::new();
     std::io::stdin().read_to_end(&mut input).ok()?;
     let (Head { major, minor }, inodes) = Head::read_from_prefix(&input).ok()?;
-    Some((Connection { major, minor }, inodes.chunks(size_of::<u64>()).flat_map(u64::read_from_bytes).collect()))
+    Some((
+        Connection { major, minor },
+        inodes.chunks(size_of::<u64>()).flat_map(u64::read_from_bytes).collect(),
+    ))
 }

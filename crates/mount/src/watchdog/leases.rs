@@ -58,8 +58,9 @@ fn number_in(info: &str, name: &str) -> Option<u32> {
 /// The file that a process has open as `fd`, with the number of its mount.
 fn reach(pid: u32, fd: u32, device: (u32, u32)) -> Result<Option<(u32, OwnedFd)>, Errno> {
     let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-    let look = rustix::fs::open(format!("/proc/{pid}/fd/{fd}"), OFlags::PATH | OFlags::CLOEXEC, Mode::empty())
-        .and_then(|file| Ok((rustix::fs::statx(&file, c"", how, StatxFlags::MNT_ID)?, file)));
+    let look =
+        rustix::fs::open(format!("/proc/{pid}/fd/{fd}"), OFlags::PATH | OFlags::CLOEXEC, Mode::empty())
+            .and_then(|file| Ok((rustix::fs::statx(&file, c"", how, StatxFlags::MNT_ID)?, file)));
     // The number may stand for another file by now, and no other file system must get a mark.
     let ours = Look::of(look).answer()?.filter(|(it, _)| (it.stx_dev_major, it.stx_dev_minor) == device);
     Ok(ours.map(|(seen, file)| (seen.stx_mnt_id as u32, file)))

@@ -76,7 +76,9 @@ impl<'a> Cluster<'a> {
             if let Some(latency) = self.options.latency {
                 command.args(["--peer-latency-us", &latency.as_micros().to_string()]);
             }
-            command.envs(allmend_rig::is_crowd(self.mounts.len()).then_some((allmend_rig::ALLOW_NO_READ_GATE, "true")));
+            command.envs(
+                allmend_rig::is_crowd(self.mounts.len()).then_some((allmend_rig::ALLOW_NO_READ_GATE, "true")),
+            );
             command.args(self.options.fill_journals.map(|_| "--put-off-checkpoints"));
             command.args(self.options.rejoin.then_some("--rejoin"));
             if let Some(size) = self.options.rack_size {

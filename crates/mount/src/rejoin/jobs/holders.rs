@@ -54,7 +54,10 @@ pub fn mappings_of(thread: u32, connection: Connection) -> Vec<(Range<u64>, Held
         let mut words = line.split_ascii_whitespace();
         let ((start, end), rights) = (words.next()?.split_once('-')?, words.next()?);
         (words.nth(1)? == own).then_some(())?;
-        Some((hex(start)?..hex(end)?, Held { number: words.next()?.parse().ok()?, can_store: rights.ends_with('s') }))
+        Some((
+            hex(start)?..hex(end)?,
+            Held { number: words.next()?.parse().ok()?, can_store: rights.ends_with('s') },
+        ))
     };
     maps(thread).lines().filter_map(mapped).collect()
 }

@@ -52,7 +52,9 @@ fn end_if_mapper(process: u32, connection: Connection, inodes: &HashSet<u64>) ->
     // One that has been moved or split since the list was read is in doubt.
     let is_at_risk = |addresses| inode_mapped_at(thread, addresses).is_none_or(|it| inodes.contains(&it));
     mappings_of(thread, connection).into_iter().any(|(addresses, _)| is_at_risk(addresses)).then_some(())?;
-    tracing::warn!("process {process} is killed: after `umount -f` it has mapped a file whose pages cannot be dropped");
+    tracing::warn!(
+        "process {process} is killed: after `umount -f` it has mapped a file whose pages cannot be dropped"
+    );
     Targets { processes: [process].into(), ..Targets::default() }.kill_alone();
     Some(process)
 }
