@@ -1,7 +1,7 @@
 //! Reads and shared mappings through read-only descriptors, which use the page cache.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{Read, Write};
 use std::os::unix::fs::FileExt;
 
 use super::contents::on_every_kernel;
@@ -52,6 +52,31 @@ fn the_next_open_shows_a_change_that_kept_the_size_and_the_times() {
                 .iter()
                 .all(|node| fs::read(farm.path(*node, "file")).unwrap() == contents(round as u64, 9000))
         );
+    }
+    farm.finish();
+}
+
+#[test]
+fn what_sendfile_has_sent_stays_whole_though_its_file_is_closed_and_cut() {
+    let farm = Farm::new(2);
+    let changes = [
+        "head -c 9000 /dev/urandom >1/$f; stat 0/$f",
+        "truncate -s 9000 1/$f; ls -l 0; stat 0/$f",
+        "truncate -s 9000 1/$f; chmod 600 0/$f",
+        "truncate -s 9000 1/$f; chmod 600 1/$f; cat 0/$f >/dev/null",
+        "python3 -c \"import os; os.truncate('0/$f', 9000)\"",
+        "truncate -s 9000 0/$f",
+    ];
+    for (name, change) in changes.iter().enumerate() {
+        let (old, (mut outlet, inlet)) = (contents(1, 20_000), std::io::pipe().unwrap());
+        fs::write(farm.path(1, name.to_string()), &old).unwrap();
+        let file = File::open(farm.path(0, name.to_string())).unwrap();
+        assert_eq!(rustix::fs::sendfile(inlet, file, None, old.len()), Ok(old.len()));
+        wait_until("the release", || farm.node(0).counter("/fuse/open") == 0);
+        farm.shell(&format!("f={name}; {change}; test $(stat -c %s 0/$f) = 9000"));
+        let mut sent = Vec::new();
+        outlet.read_to_end(&mut sent).unwrap();
+        assert!(sent == old, "the pipe's bytes have changed after `{change}`");
     }
     farm.finish();
 }

@@ -28,8 +28,9 @@ fn a_barred_job_stays_barred_while_its_node_has_no_descriptor_to_spare() {
         "{CHILD_WITH_ID}first = child(lambda: (os.setsid(), os.stat('lost'), pause()))
 ending(first); time.sleep(0.05)
 def overwrite():
-    try: put('lost', b'BAD')
-    except OSError: say('refused')
+    for change in lambda: put('lost', b'BAD'), lambda: open('lost', 'w'), lambda: os.unlink('lost'):
+        try: change()
+        except OSError as error: say(errno.errorcode[error.errno])
 child_with_id(first, lambda: (os.setsid(), pause('stranger'), overwrite())); ending(first)"
     ));
     rig.replace_node(Fault::Kill, || {
@@ -39,7 +40,7 @@ child_with_id(first, lambda: (os.setsid(), pause('stranger'), overwrite())); end
     rig.put("lost", "new");
     with_descriptors(node_of(&rig.node(0)).as_raw_pid() as u32, 6, || {
         agent.go("stranger");
-        agent.expect(&["refused"]);
+        agent.expect(&["EIO"; 3]);
     });
     assert_eq!(rig.get("lost"), "new");
     rig.finish();

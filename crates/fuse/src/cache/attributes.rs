@@ -220,8 +220,10 @@ impl Cache {
 
     /// The same for a `LOOKUP`, which may have its directory locked. It leaves a long wait to the check that follows.
     pub async fn tell_found(&self, inode: &Inode, attr: &Attr, thread: u32) -> (abi::Attr, Timeout) {
-        if let Some(told) = self.tell_at_once(inode, &Attr { valid_until: Instant::ZERO, ..*attr }, thread) {
-            return told;
+        inode.attributes.learn(to_wire(attr), attr.may_have_acl);
+        self.drop_left_pages_at(inode, attr.size).await;
+        if !inode.attributes.rights.may_differ() {
+            return self.choose_step(inode, to_wire(attr), Instant::ZERO, thread);
         }
         self.kernel.note_waiter(thread);
         match Box::pin(self.store_rights(inode)).await {
@@ -250,6 +252,9 @@ impl Cache {
         mut valid_until: Instant,
         thread: u32,
     ) -> Result<(abi::Attr, Timeout), Errno> {
+        if self.drop_left_pages_at(inode, new.size).await {
+            valid_until = Instant::ZERO;
+        }
         if inode.attributes.rights.may_be_blank.get() {
             self.kernel.note_waiter(thread);
             Box::pin(self.look_for_blank(inode)).await;
@@ -284,7 +289,10 @@ impl Cache {
     ) -> (abi::Attr, Timeout) {
         let state = &inode.attributes;
         let is_regular = new.mode & libc::S_IFMT == libc::S_IFREG;
-        let would_resize = || is_regular && inode.is_size_in_use() && !inode.size.is_exactly(new.size);
+        let would_resize = || {
+            is_regular && inode.is_size_in_use() && !inode.size.is_exactly(new.size)
+                || inode.would_cut_left_page(new.size)
+        };
         let is_settled = state.settled_from.get().is_some_and(|settled| settled <= now());
         // To store anything would open the gate for an instant.
         let shows_doubted = inode.has_doubted_names() && inode.timeout_may_be_running();

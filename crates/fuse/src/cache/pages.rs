@@ -137,6 +137,11 @@ pub struct Filled {
 }
 
 impl Filled {
+    /// How many fills it has had.
+    pub(super) fn count(&self) -> u32 {
+        self.fills.get()
+    }
+
     pub fn is_empty(&self) -> bool {
         !self.touches(&WHOLE_FILE)
     }
@@ -479,7 +484,13 @@ impl Cache {
         }
     }
 
-    /// The same for all the pages of one file among very many. The drop of a dirty page keeps a thread for as long as the
+    /// Drops the pages that `inode` has had since before its last close.
+    pub(super) async fn drop_uncounted_pages(&self, inode: &Rc<Inode>) {
+        count(&self.counters.pages_dropped);
+        self.drop_around(inode.file.pages(), std::slice::from_ref(inode), &WHOLE_FILE).await;
+    }
+
+    /// [`Cache::drop_pages`] for all the pages of one file among very many. The drop of a dirty page keeps a thread for as long as the
     /// disk is away, so only a few files that may have such pages are dropped at a time. The others wait for none.
     pub async fn drop_pages_in_turn(&self, file: &File) {
         let _turn = if file.is_mapped() { Some(self.turns_to_drop.acquire().await) } else { None };

@@ -9,7 +9,8 @@
 //! by itself, as before a write, so their absence proves nothing. But the node has heard from every reader, and none sleeps
 //! between those two steps. So the page is dropped, and then each reader owes a receipt.
 //!
-//! **The pages of a closed file are left where they are,** since nobody can reach them. The next `open` is told to drop them.
+//! **The pages of a closed file are left where they are,** since nobody can read them anew. The next `open` is told to drop them.
+//! A pipe or a socket may still have some, and the kernel clears the page at a cut in place. So they go before the size can fall.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -42,6 +43,8 @@ pub struct Reading {
     /// How many such pages have been filled.
     short_fills: Cell<u32>,
     has_old_pages: Cell<bool>,
+    /// Whether this node has left such pages, and has not seen them go.
+    has_left_pages: Cell<bool>,
     filled_since_read: Cell<u64>,
     seems_mapped: Cell<bool>,
     /// How many [`Lull`]s it has.
@@ -77,8 +80,21 @@ impl Reading {
         self.has_inherited_reader.set(true);
     }
 
+    /// The `open` that was told to drop them has ended.
+    fn note_opened(&self) {
+        self.has_old_pages.set(false);
+        self.has_left_pages.set(false);
+    }
+
     fn may_have_old_pages(&self) {
         self.has_old_pages.set(!planted(Bug::OldPagesKept));
+    }
+}
+
+impl Inode {
+    /// Whether the kernel, if it took this `size`, might clear part of a page that has been left. At zero it only drops them.
+    pub(super) fn would_cut_left_page(&self, size: u64) -> bool {
+        self.reading.has_left_pages.get() && size > 0 && self.size.may_be_above(size)
     }
 }
 
@@ -179,8 +195,7 @@ impl Cache {
 
     /// Notes that `thread` is being sent the attributes with which such a read may begin.
     pub fn read_by(&self, inode: &Inode, thread: u32) {
-        // Its `open` has ended.
-        inode.reading.has_old_pages.set(false);
+        inode.reading.note_opened();
         inode.reading.filled_since_read.set(0);
         if thread == 0 {
             return inode.reading.has_hidden_reader.set(true);
@@ -205,7 +220,7 @@ impl Cache {
         if reading.has_inherited_reader.get() && thread != 0 {
             readers.entry(thread).or_insert_with(|| Reader::of(inode));
         }
-        reading.has_old_pages.set(false);
+        reading.note_opened();
         reading.filled_since_read.update(|sum| sum + bytes);
         reading
             .seems_mapped
@@ -263,8 +278,19 @@ impl Cache {
     pub fn leave_pages_if_closed(&self, inode: &Inode) {
         if self.features.caches_reads && inode.opens.get() == 0 && !inode.filled.is_empty() {
             inode.reading.may_have_old_pages();
+            inode.reading.has_left_pages.set(true);
             inode.reading.short_page.take();
             self.note_emptied(inode);
         }
+    }
+
+    /// Must come before the kernel can take this `size` for `inode`. Returns whether it has waited.
+    pub async fn drop_left_pages_at(&self, inode: &Inode, size: u64) -> bool {
+        let (is_due, fills) = (inode.would_cut_left_page(size), inode.filled.count());
+        if let Some(inode) = self.inode(inode.id).filter(|_| is_due) {
+            Box::pin(self.drop_uncounted_pages(&inode)).await;
+            inode.reading.has_left_pages.update(|has| has && inode.filled.count() != fills);
+        }
+        is_due
     }
 }
