@@ -126,7 +126,7 @@ say('at call'); say(ctypes.string_at(view + 4096, 4))",
 }
 
 /// Runs `meanwhile` when node 0 has left for an upgrade, and its successor has not joined.
-fn during_an_upgrade(rig: &Rig, meanwhile: impl FnOnce()) {
+pub fn during_an_upgrade(rig: &Rig, meanwhile: impl FnOnce()) {
     let mount = rig.node(0);
     mount.set_later_failpoints("mount.heir.before_join hold");
     mount.signal(Signal::HUP);
@@ -172,19 +172,64 @@ fn append_during_an_upgrade(is_slow: bool) {
     rig.finish();
 }
 
+/// Mounts node 3, and returns a node that will be no trustee. The two highest are, and would put off their leave.
+fn add_node_to_spare(rig: &Rig) -> usize {
+    rig.mount(3);
+    let id = |node: &usize| {
+        rig.node(*node).wait_for_log("joined as node").split("joined as node").nth(1).map(String::from)
+    };
+    [1, 2].into_iter().min_by_key(id).unwrap()
+}
+
+#[test]
+fn nor_does_it_fail_because_a_bystander_leaves_meanwhile() {
+    let rig = Rig::new(&[]);
+    let bystander = add_node_to_spare(&rig);
+    let job = copier(&rig, "growing", "O_RDONLY");
+    let append = "fd = os.open('growing', os.O_WRONLY | os.O_APPEND); pause(); os.write(fd, b'more')";
+    let appender = rig.start_job(3, append);
+    appender.wait_for_log("at half");
+    let began = Instant::now();
+    during_an_upgrade(&rig, || {
+        rig.node(bystander).leave();
+        appender.go("half");
+        wait_until("the append", || {
+            std::fs::metadata(rig.path(3 - bystander, "growing")).unwrap().len() == 7
+        });
+        job.go_until_asleep_in(GATE);
+    });
+    // A successor that is later than this may have been given up on.
+    let was_prompt = began.elapsed() < Duration::from_millis(4500);
+    appender.expect(&[]);
+    job.wait();
+    assert!(!(was_prompt && job.log().contains("EPERM")), "{}", job.log());
+    rig.finish();
+}
+
 /// Its call has ended, and another node has been shown its size.
 #[test]
 fn a_copy_finds_no_old_end_in_an_upgrade_though_the_extender_is_killed() {
+    copy_after_a_killed_extender(false);
+}
+
+#[test]
+fn nor_if_the_extenders_node_then_leaves() {
+    copy_after_a_killed_extender(true);
+}
+
+fn copy_after_a_killed_extender(does_its_node_leave: bool) {
     let rig = Rig::new(&[]);
+    let node = if does_its_node_leave { add_node_to_spare(&rig) } else { 1 };
     let job = copier(&rig, "growing", "O_RDONLY");
     let append = "fd = os.open('growing', os.O_WRONLY | os.O_APPEND); pause(); os.write(fd, b'more')";
-    let appender = rig.start_job(1, append);
+    let appender = rig.start_job(node, append);
     appender.wait_for_log("at half");
     during_an_upgrade(&rig, || {
         appender.go("half");
-        wait_until("the append", || std::fs::metadata(rig.path(2, "growing")).unwrap().len() == 7);
+        wait_until("the append", || std::fs::metadata(rig.path(3 - node, "growing")).unwrap().len() == 7);
         appender.signal(Signal::KILL);
         appender.wait();
+        does_its_node_leave.then(|| rig.node(node).leave());
         job.go_until_asleep_in(GATE);
     });
     job.wait();

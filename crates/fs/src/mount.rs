@@ -241,6 +241,7 @@ impl Fs {
             self.turns.end_trading().await;
             // Whoever takes up the ledger may use all its blocks at once.
             self.end_quarantine().await?;
+            Box::pin(self.pass_on_abandoned()).await;
             failpoint("fs.unmount.before_leave").await;
             self.leave().await.and(synced)
         };

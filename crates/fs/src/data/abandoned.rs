@@ -2,11 +2,13 @@
 //!
 //! A trust or a tail's pin keeps an extender waiting until a mount's next node has raised the size. That proves nothing if the
 //! caller has been killed, or if its node has gone. So each node remembers both for a while, and the successor asks them all.
+//! A node that leaves in order tells the others what it remembers, so its end counts for nothing else.
 
 use std::cell::RefCell;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use allmend_cluster::View;
+use allmend_cluster::{Standing, View};
 use allmend_env::{Instant, now, timeout};
 use allmend_format::{FileId, NodeId};
 use futures::future::join_all;
@@ -16,17 +18,21 @@ use crate::Fs;
 use crate::peers::{Channel, Question};
 use crate::volume::NoAnswer;
 
-/// It names the earlier nodes of the asker's mount, the last one first.
-const ABANDONED: Question<Vec<NodeId>, Testimony> = Question::new(Channel::Abandoned).since(13);
+const ABANDONED: Question<Word, Testimony> = Question::new(Channel::Abandoned).since(13);
 
 /// Longer than any trust or retention.
 const MEMORY: Duration = Duration::from_secs(300);
+
+/// Longer than any upgrade that keeps its trust.
+const UPGRADE_MAX: Duration = Duration::from_secs(60);
 
 const ANSWER_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Abandoned {
     files: RefCell<Vec<(FileId, Instant)>>,
+    /// The files whose growth is being announced.
+    growing: RefCell<Vec<Weak<FileId>>>,
     /// Each says whether some member had yet to catch up on an earlier death.
     ends: RefCell<Vec<(NodeId, Instant, End, bool)>>,
 }
@@ -35,7 +41,17 @@ pub(crate) struct Abandoned {
 enum End {
     Silent,
     Dead,
+    /// It has gone between two views, so it may have left or died.
+    Vanished,
     Left,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Word {
+    /// From a successor: the earlier nodes of its mount, the last one first. An older release has not named itself.
+    Follows(Vec<NodeId>),
+    /// From a node that is about to leave: the files that it would have testified to.
+    Leaves(Vec<FileId>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,6 +68,18 @@ impl Abandoned {
         self.files.borrow_mut().push((file, now()));
     }
 
+    /// The growth of `file` is being announced for as long as the result lives.
+    pub(super) fn note_growing(&self, file: FileId) -> Rc<FileId> {
+        let (file, mut growing) = (Rc::new(file), self.growing.borrow_mut());
+        growing.retain(|it| it.strong_count() > 0);
+        growing.push(Rc::downgrade(&file));
+        file
+    }
+
+    fn recent_files(&self) -> Vec<FileId> {
+        self.files.borrow().iter().filter(|it| it.1.elapsed() < MEMORY).map(|it| it.0).collect()
+    }
+
     pub(super) fn note_view(&self, last: &View, view: &View, is_catching_up: bool) {
         let (mut ends, at) = (self.ends.borrow_mut(), now());
         let end = |member: NodeId, how| (member, at, how, is_catching_up);
@@ -61,13 +89,17 @@ impl Abandoned {
                 Some(standing) if standing.is_silent() => ends.push(end(member.node, End::Silent)),
                 Some(_) => ends.retain(|(node, ..)| *node != member.node),
                 None if member.standing.is_silent() => ends.push(end(member.node, End::Dead)),
-                None => ends.push(end(member.node, End::Left)),
+                None if member.standing == Standing::Leaving => ends.push(end(member.node, End::Left)),
+                None => ends.push(end(member.node, End::Vanished)),
             }
         }
     }
 
     fn has_lost_another(&self, predecessors: &[NodeId]) -> Option<bool> {
         let ends = self.ends.borrow();
+        if predecessors.is_empty() {
+            return Some(ends.iter().any(|(_, at, end, _)| *end == End::Dead && at.elapsed() < UPGRADE_MAX));
+        }
         let &(last, since, _, was_catching_up) =
             ends.iter().find(|(node, ..)| Some(node) == predecessors.first())?;
         // One that had the slot before had gone when the last one found the sizes of its files.
@@ -75,9 +107,9 @@ impl Abandoned {
             !(predecessors.contains(it) || it.slot == last.slot && it.generation < last.generation)
         };
         Some(ends.iter().filter(|(node, ..)| is_another(node)).any(|(_, at, end, _)| match end {
-            End::Silent => false,
+            End::Silent | End::Left => false,
             End::Dead => *at >= since || was_catching_up,
-            End::Left => *at >= since,
+            End::Vanished => *at >= since,
         }))
     }
 }
@@ -86,10 +118,10 @@ impl Fs {
     /// The files whose extenders may have ended without waiting for this node, which follows these `predecessors`.
     /// `None` if that may be any. A node of an older release cannot say, and is believed as it was then.
     pub async fn files_abandoned(&self, predecessors: &[NodeId]) -> Option<Vec<FileId>> {
-        let predecessors = predecessors.to_vec();
+        let word = Word::Follows(predecessors.to_vec());
         let others =
             self.members().into_iter().filter(|it| *it != self.cluster.me() && !predecessors.contains(it));
-        let ask = async |node| match self.ask(node, ABANDONED, &predecessors).await {
+        let ask = async |node| match self.ask(node, ABANDONED, &word).await {
             Ok(testimony) => Some(testimony),
             Err(NoAnswer::TooOld) => Some(Testimony { has_lost_another: Some(false), files: Vec::new() }),
             // It has served no call yet.
@@ -102,22 +134,40 @@ impl Fs {
         (!has_lost_another).then(|| all.into_iter().flat_map(|it| it.files).collect())
     }
 
+    /// Must come before this node leaves. It seldom has anything to say.
+    pub(crate) async fn pass_on_abandoned(&self) {
+        let abandoned = &self.catching_up.abandoned;
+        let mut files = abandoned.recent_files();
+        files.extend(abandoned.growing.borrow().iter().filter_map(|it| Some(*it.upgrade()?)));
+        if !files.is_empty() {
+            let (word, others) = (Word::Leaves(files), self.members());
+            let others = others.into_iter().filter(|it| *it != self.cluster.me());
+            join_all(others.map(async |node| self.ask(node, ABANDONED, &word).await)).await;
+        }
+    }
+
     pub(super) fn serve_abandoned(&self) {
-        self.serve(ABANDONED, async |fs, _, predecessors: Vec<NodeId>| {
+        self.serve(ABANDONED, async |fs, _, word: Word| {
             // This brings the record up to the newest view.
             fs.departures();
             let abandoned = &fs.catching_up.abandoned;
-            let recent = Vec::from_iter(
-                abandoned.files.borrow().iter().filter(|it| it.1.elapsed() < MEMORY).map(|it| it.0),
-            );
-            Testimony { has_lost_another: abandoned.has_lost_another(&predecessors), files: recent }
+            match word {
+                Word::Follows(nodes) => Testimony {
+                    has_lost_another: abandoned.has_lost_another(&nodes),
+                    files: abandoned.recent_files(),
+                },
+                Word::Leaves(files) => {
+                    files.into_iter().for_each(|file| abandoned.note_killed(file));
+                    Testimony { has_lost_another: None, files: Vec::new() }
+                }
+            }
         });
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use allmend_cluster::{Member, Standing};
+    use allmend_cluster::Member;
     use allmend_env::sim::Sim;
     use allmend_env::sleep;
     use allmend_format::Slot;
@@ -126,12 +176,14 @@ mod tests {
 
     #[test]
     fn another_nodes_end_counts_from_when_the_predecessor_fell_silent_or_before_if_it_had_not_caught_up() {
-        use Standing::{Expired, Leaving};
+        use Standing::{Active, Expired, Leaving};
         let cases = [
             (Expired, true, false, false),
             (Expired, true, true, true),
             (Leaving, true, true, false),
-            (Leaving, false, false, true),
+            (Leaving, false, false, false),
+            (Active, true, true, false),
+            (Active, false, false, true),
         ];
         for (standing, is_first, is_catching_up, counts) in cases {
             Sim::new(0).block_on(async move {

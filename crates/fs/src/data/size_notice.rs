@@ -92,6 +92,7 @@ impl Growth {
 impl News {
     async fn tell_openers(self, fs: &Fs, file: FileId) -> Result<()> {
         let Self { size, openers, extensions } = self;
+        let _growing = fs.catching_up.abandoned.note_growing(file);
         let tell = async |node| {
             if unless_gone(fs.ask(node, peers::EXTENDED, &(file, size)).await)? != Some(true) {
                 openers.nodes.borrow_mut().retain(|opener| *opener != node);
