@@ -82,3 +82,21 @@ fn jobs_that_move_their_own_directories_at_once_get_no_error() {
     assert_eq!(rig.shell("cd 1; echo *.20").trim(), "0.20 1.20 2.20 3.20 4.20 5.20");
     rig.finish();
 }
+
+#[test]
+fn an_exchange_of_directories_with_subdirectories_returns_after_a_takeover() {
+    for step in ["fs.rename.before_commit", "fs.rename.after_commit", "fuse.rename.made"] {
+        let rig = Rig::new(&[]);
+        rig.shell("mkdir -p 0/a/d/first 0/b/d/second");
+        let job = rig.job(
+            "import ctypes; os.stat('a/d/first'), os.stat('b/d/second'); pause()
+say(ctypes.CDLL(None).renameat2(-100, b'a/d', -100, b'b/d', 2)); say(os.listdir('a/d'))",
+        );
+        rig.set_failpoints(&format!("{step} hold"));
+        job.go("half");
+        rig.node(0).wait_for_failpoint(step);
+        rig.replace_node(super::rig::Fault::Kill, || {});
+        job.expect(&["0", "['second']"]);
+        rig.finish();
+    }
+}

@@ -16,6 +16,7 @@ use crate::cache::count;
 use crate::cache::inodes::Inode;
 use crate::calls::Adapter;
 use crate::calls::dentries::following::Cause;
+use crate::calls::dentries::sightings::Sighting;
 use crate::protocol::abi::NodeId;
 use crate::protocol::notification::Notification;
 
@@ -33,10 +34,19 @@ impl Adapter {
 
     /// For a rename here, which has brought directories to these `places` and keeps its `parents` locked. The kernel will move one
     /// dentry of each. A second inode has lost its own already, and cannot be followed before the reply.
-    pub(in crate::calls) async fn hide_below_second_inodes(&self, places: &[Place], parents: [NodeId; 2]) {
+    ///
+    /// **The rename keeps the inodes locked that it moves,** so a drop in one of those would wait for its reply. The record of their
+    /// names does not tell which they are, but only what its lookups have `seen`. A successor has seen nothing.
+    pub(in crate::calls) async fn hide_below_second_inodes(
+        &self,
+        places: &[Place],
+        parents: [NodeId; 2],
+        seen: &[Option<Sighting>],
+    ) {
+        let may_be_moved = |id| seen.iter().any(|it| it.is_none_or(|it| it == Sighting::Shared(id)));
         for place in places {
             for inode in self.strays(place.dir, Some(place)) {
-                let is_moved = self.place(&inode).as_ref() == Some(place);
+                let is_moved = may_be_moved(inode.id) || self.place(&inode).as_ref() == Some(place);
                 if !is_moved && !self.cache.inodes.borrow().directories_in(inode.id).is_empty() {
                     count(&self.following.hidden);
                     inode.is_hidden.set(true);
