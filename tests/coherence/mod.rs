@@ -5,6 +5,7 @@
 
 mod attributes;
 mod cached_reads;
+mod containers;
 mod contents;
 mod forced_unmount;
 mod futexes;
@@ -22,7 +23,7 @@ mod responders;
 mod retrying;
 mod sharing;
 mod silent_kernel;
-mod stale_pages;
+pub mod stale_pages;
 mod stalls;
 
 use std::fs::{File, FileTimes};

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use super::rig::{Job, Rig, mounts, node_of};
+use super::rig::{Fault, Job, Rig, mounts, node_of};
 use super::upgrades::busy_jobs_lose_nothing_in;
 use crate::common::releases::{OLDEST, PREVIOUS, release};
 use crate::common::{Farm, Setup, Signal, use_release, wait_until};
@@ -166,5 +166,72 @@ os.write(fd, b'two'); os.close(fd); say(get(f'../{(NODE + 1) % 3}/log{NODE}') ==
     [1, 2].into_iter().for_each(|node| reload(&rig, node));
     expect_locks_of(&rig, &[2]);
     jobs.iter().flatten().chain(&bystanders).for_each(|job| job.expect(&["True"]));
+    rig.finish();
+}
+
+#[test]
+fn an_orphan_of_a_job_that_the_old_release_has_barred_stays_barred() {
+    let Some(rig) = farm_of(PREVIOUS) else { return };
+    let job = rig.job(
+        "put('result', b'first'); fcntl.flock(os.open('result', os.O_RDONLY), fcntl.LOCK_EX); pause()
+step = lambda name: (os.closerange(3, 99), pause(name), attempt(name, lambda: put(ROOT + 'result', b'stale')))
+child(lambda: step('member')); child(lambda: (os.setsid(), step('daemon')))",
+    );
+    rig.replace_node(Fault::Kill, || _ = rig.shell("flock 1/result sh -c 'printf later >1/result'"));
+    job.go("half");
+    wait_until("its steps", || ["at member", "at daemon"].iter().all(|line| job.log().contains(line)));
+    job.wait();
+    reload(&rig, 0);
+    for name in ["member", "daemon"] {
+        job.go(name);
+        wait_until("its try", || job.log().contains(&format!("{name}: ")));
+        assert!(job.log().contains(&format!("{name}: EIO")), "{}", job.log());
+    }
+    assert_eq!(rig.get("result"), "later");
+    rig.finish();
+}
+
+#[test]
+fn a_script_publishes_nothing_that_its_step_has_lost_under_the_old_release() {
+    let Some(rig) = farm_of(PREVIOUS) else { return };
+    let script = rig.job(
+        "put('frame.part', b'------')
+def render():
+    os.setpgid(0, 0); pages = mmap.mmap(os.open('frame.part', os.O_RDWR), 0); pages[:] = b'pixels'; pause()
+if ending(child(render)) == 0: os.rename('frame.part', 'frame')",
+    );
+    rig.replace_node(Fault::Kill, || {});
+    reload(&rig, 0);
+    script.go("half");
+    script.wait();
+    // The store may have been saved in time.
+    assert!(fs::read(rig.path(1, "frame")).ok().is_none_or(|it| it == b"pixels"));
+    rig.finish();
+}
+
+#[test]
+fn a_reader_of_a_growing_log_goes_on_through_the_last_old_nodes_reload() {
+    let Some(rig) = farm_of(PREVIOUS) else { return };
+    [1, 2].iter().for_each(|node| reload(&rig, *node));
+    rig.put("log", "old");
+    let reader = rig.job(
+        "fd = os.open('log', os.O_RDONLY); os.read(fd, 9); pause(); say('at call'); attempt('read', lambda: os.pread(fd, 3, 0))",
+    );
+    let (appender, mount) = (
+        job_on(&rig, 1, "fd = os.open('log', os.O_WRONLY | os.O_APPEND); pause(); os.write(fd, b'more')"),
+        rig.node(0),
+    );
+    install(&rig, 0, env!("CARGO_BIN_EXE_allmend").as_ref());
+    let began = std::time::Instant::now();
+    super::ends::during_an_upgrade(&rig, || {
+        appender.go("half");
+        wait_until("the append", || fs::metadata(rig.path(2, "log")).unwrap().len() == 7);
+        reader.go_until_asleep_in(&["notify"]);
+    });
+    // A successor that is later than this may have been given up on.
+    let was_prompt = began.elapsed() < std::time::Duration::from_millis(4500);
+    appender.expect(&[]);
+    reader.wait();
+    assert!(!was_prompt || reader.log().contains("read: b'old'"), "{}{}", reader.log(), mount.log());
     rig.finish();
 }

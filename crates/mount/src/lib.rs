@@ -2,7 +2,7 @@
 //! reads of `/proc` are here, and none is in `allmend-fuse`.
 //!
 //! - `mountpoint` attaches a connection to a directory, and detaches it.
-//! - `callers` looks at the programs that call.
+//! - `callers` looks at the programs that call, and `looks` is the way into `/proc`.
 //! - `watchdog` is a second process, which does for the kernel what a dead or paused node cannot.
 //! - `device` is the connection: [`allmend_fuse::Kernel`] for Linux.
 //! - `rejoin` lets a mount outlive its node.
@@ -14,6 +14,7 @@ mod callers;
 mod device;
 mod eviction;
 mod fanotify;
+mod looks;
 mod mountpoint;
 mod polling;
 mod privileges;
@@ -33,6 +34,7 @@ pub use rejoin::link::{Care, Exit, Link};
 pub use rejoin::supervisor::Supervisor;
 pub use session::{Ending, Session, exit_after};
 pub use survey::{Finding, survey};
+pub use threads::is_shortage;
 
 /// How to mount.
 // Each switch is off unless `allmend mount` turns it on. Its gain, and why it is off, are beside its flag in

@@ -64,11 +64,20 @@ pub fn reserve() -> io::Result<()> {
         let mut line = pool.line();
         while line.threads < THREADS_KEPT {
             pool.start_thread(&mut line).map_err(|error| {
-                io::Error::other(format!("cannot start a thread ({error}); raise `ulimit -u` or TasksMax"))
+                io::Error::new(
+                    error.kind(),
+                    format!("cannot start a thread ({error}); raise `ulimit -u` or TasksMax"),
+                )
             })?;
         }
     }
     Ok(())
+}
+
+/// Whether `error` is a want of processes, threads, descriptors or memory, which may pass.
+pub fn is_shortage(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::OutOfMemory)
+        || matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOBUFS))
 }
 
 /// [`Pool::run`], for work that is neither a notification nor a call on the node's own mount.

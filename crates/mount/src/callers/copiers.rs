@@ -7,11 +7,11 @@ use allmend_fuse::{Copies, FileBytes};
 use rustix::fs::{FileType, Statx};
 
 use crate::callers::descriptors::flags_of;
-use crate::callers::looks::{self, numbers_in, target_of};
 use crate::callers::submissions::{Operation, RING_NAME, Submissions, of_aio, of_rings};
 use crate::callers::syscall::{
     AIO_NAME, Memory, READS, maps, parts, registers_at_once, shared_mapping, stack,
 };
+use crate::looks::{self, numbers_in, target_of};
 use crate::mountpoint::Connection;
 
 /// How often the machine's pins are counted, in search of a moment without any.

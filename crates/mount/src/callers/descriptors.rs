@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use crate::callers::looks::{numbers_in, read, whole_list_of_locks};
 use crate::callers::syscall::registers;
+use crate::looks::{numbers_in, read, whole_list_of_locks};
 use crate::mountpoint::Connection;
 
 /// To look at more descriptors would take longer than to read the machine's list of locks, which can wait for milliseconds.

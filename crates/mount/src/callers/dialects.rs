@@ -3,8 +3,8 @@
 //! `/proc` shows a call's number, and not which table that belongs to. **No foreign number leaves this file:** a call
 //! becomes the native one that does the same, or one of two numbers that no call has.
 
-use crate::callers::looks::read;
 use crate::callers::syscall::{Call, Memory};
+use crate::looks::read;
 
 /// A 32-bit call that neither moves a file's bytes, nor truncates through a descriptor, nor reads an extended attribute,
 /// nor changes an owner.

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use super::dialects::has_short_words;
-use super::looks::{numbers_in, read};
 use super::syscall::{Memory, maps, parse_registers, shared_mapping};
+use crate::looks::{numbers_in, read};
 use crate::mountpoint::Connection;
 
 /// `restart_syscall`, `futex` and `futex_time64`, on i386 and on Arm.

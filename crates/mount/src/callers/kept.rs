@@ -8,7 +8,7 @@ use std::io::Read;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex};
 
-use super::looks::{self, Look};
+use crate::looks::{self, Look};
 
 /// How many descriptors of each kind are kept.
 const PLACES: usize = 61;

@@ -8,7 +8,6 @@ pub mod futexes;
 pub mod groups;
 pub mod holders;
 mod kept;
-pub mod looks;
 pub mod priority;
 pub mod procfs;
 pub mod programs;

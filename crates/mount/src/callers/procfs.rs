@@ -16,7 +16,7 @@ use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 
 use crate::callers::kept::Kept;
-use crate::callers::looks::{Look, read, target_of};
+use crate::looks::{Look, read, target_of};
 use crate::mountpoint::propagates;
 use crate::threads::spawn_blocking;
 

@@ -2,8 +2,8 @@
 
 use allmend_fuse::Program;
 
-use super::looks::read;
 use super::procfs::{field, numbers};
+use crate::looks::read;
 
 const COMMAND_BYTES_MAX: usize = 1024;
 

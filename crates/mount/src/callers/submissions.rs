@@ -10,8 +10,8 @@ use std::os::unix::fs::FileExt;
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
-use crate::callers::looks;
 use crate::callers::syscall::{Memory, hex, maps};
+use crate::looks;
 
 pub(super) const RING_NAME: &str = "anon_inode:[io_uring]";
 /// `IORING_OFF_SQES`.
@@ -223,7 +223,7 @@ mod tests {
         if ring < 0 {
             return allmend_env::skipped("there is no io_uring here");
         }
-        let ino = std::fs::metadata(format!("/proc/self/fd/{ring}")).unwrap().ino();
+        let ino = looks::attributes_of(format!("/proc/self/fd/{ring}")).unwrap().stx_ino;
         let (queues, place_of_its_size) =
             (read_by_descriptor(std::process::id(), ino, 0, 512).unwrap(), layout[13]);
         assert_eq!(u32::from_ne_bytes(field(&queues, place_of_its_size as usize)), 8);

@@ -8,12 +8,12 @@ use allmend_fuse::protocol::abi::TRANSFER_BYTES_MAX;
 use allmend_fuse::{Place, Transfer, Write, WriteCall};
 
 use crate::callers::dialects::FOREIGN;
-use crate::callers::looks::read;
 use crate::callers::procfs::is_ring_worker;
 use crate::callers::submissions::{Operation, Submission, Submissions};
 use crate::callers::syscall::{
     Call, Descriptors, Memory, hex, is_worker, maps, registers, registers_of_waiter, stack, submissions,
 };
+use crate::looks::read;
 use crate::mountpoint::Connection;
 use crate::threads::spawn_blocking;
 

@@ -10,7 +10,8 @@ use rustix::process::{Pid, test_kill_process};
 
 use super::Device;
 use crate::callers::priority::LOAN;
-use crate::callers::{checks, looks, procfs, purposes, syscall, writers};
+use crate::callers::{checks, procfs, purposes, syscall, writers};
+use crate::looks;
 use crate::threads::spawn_blocking;
 
 /// How long a look at a caller's memory may take. The guess that then stands is the one that loses no data.

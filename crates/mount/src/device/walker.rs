@@ -17,6 +17,7 @@ use tokio::sync::oneshot;
 
 use crate::apart::apart;
 use crate::mountpoint::Connection;
+use crate::mountpoint::everywhere::mounts_of;
 
 const STACK_BYTES: usize = 128 << 10;
 
@@ -53,7 +54,9 @@ pub async fn start((mount, connection): (PathBuf, Connection), errand: Errand) -
 }
 
 fn run(mount: &Path, connection: Connection, errand: &Errand) -> Option<Walk> {
-    let root = connection.directory_at(mount)?;
+    // It may have been moved, or be left only in a container.
+    let elsewhere = || mounts_of(connection, true).find_map(|path| connection.directory_at(&path));
+    let root = connection.directory_at(mount).or_else(elsewhere)?;
     let outcome = match errand {
         Errand::Walk(names) => walk(&root, names).map(drop),
         Errand::Rename { paths, is_exchange } => {

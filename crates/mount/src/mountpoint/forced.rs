@@ -19,7 +19,7 @@ use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, pidfd_getfd, pidfd_open, pidfd_send_signal};
 
 use crate::cachestat::count_pages;
-use crate::callers::looks::numbers_in;
+use crate::looks::numbers_in;
 use crate::mountpoint::{Connection, is_dead};
 
 /// A process that has not ended by then sleeps in the kernel, and runs none of its program again.

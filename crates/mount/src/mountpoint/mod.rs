@@ -8,6 +8,7 @@
 mod attaching;
 mod backing;
 mod connection;
+pub mod everywhere;
 pub mod forced;
 pub mod seal;
 mod table;

@@ -31,7 +31,7 @@ impl MountTable {
     }
 
     /// A line that another file system has garbled is left out, so that it cannot hide ours.
-    fn parse(table: &[u8]) -> Self {
+    pub(crate) fn parse(table: &[u8]) -> Self {
         let lines = table.split(|byte| *byte == b'\n').filter(|line| !line.is_empty());
         Self(lines.filter_map(|line| MountInfo::from_line(&escape_to_ascii(line)).ok()).map(Mount).collect())
     }
@@ -51,9 +51,14 @@ impl MountTable {
         self.iter().find(|mount| mount.0.mnt_id as u64 == id)
     }
 
+    /// The mount in which `mount` lies.
+    pub(crate) fn parent_of(&self, mount: &Mount) -> Option<&Mount> {
+        self.with_id(mount.0.pid as u64)
+    }
+
     /// The mount on whose root `top` lies, if it does.
     pub(crate) fn covered_by(&self, top: &Mount) -> Option<&Mount> {
-        self.with_id(top.0.pid as u64).filter(|parent| parent.0.mount_point == top.0.mount_point)
+        self.parent_of(top).filter(|parent| parent.0.mount_point == top.0.mount_point)
     }
 }
 
@@ -61,6 +66,11 @@ impl Mount {
     /// Where it is mounted.
     pub fn dir(&self) -> PathBuf {
         OsString::from_vec(unescape(&self.0.mount_point.to_string_lossy())).into()
+    }
+
+    /// Whether it shows its whole file system, and not one file or directory of it.
+    pub(crate) fn is_whole(&self) -> bool {
+        self.0.root == "/"
     }
 
     /// The URL of a volume's disk.

@@ -2,8 +2,8 @@
 //! turn may be waiting for this mount.
 
 use crate::callers::holders::number_of;
-use crate::callers::looks::{numbers_in, read, read_list};
 use crate::callers::procfs::{field, numbers};
+use crate::looks::{numbers_in, read, read_list};
 use crate::mountpoint::Connection;
 
 /// The kernel's own threads are children of this one.
@@ -95,5 +95,5 @@ pub fn has_ended(process: u32) -> bool {
 
 /// The numbers of the directories of the mount with this `connection` in which processes work.
 pub fn working_directories(connection: Connection) -> Vec<u64> {
-    numbers_in("/proc").filter_map(|process| number_of(&format!("/proc/{process}/cwd"), connection)).collect()
+    numbers_in("/proc").filter_map(|process| number_of(format!("/proc/{process}/cwd"), connection)).collect()
 }

@@ -8,7 +8,7 @@ use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
 
 use crate::callers::descriptors::{leased_by, write_lease_in};
-use crate::callers::looks::{Look, numbers_in, whole_list_of_locks};
+use crate::looks::{Look, numbers_in, whole_list_of_locks};
 
 /// Tags the mark of a mount that is as old as its group. One that was made later may have reads waiting behind it.
 /// It is an event that no group of ours asks for.

@@ -12,9 +12,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
 use crate::callers::holders::number_of;
-use crate::callers::looks::{numbers_in, read};
 use crate::callers::procfs::field;
 use crate::callers::syscall::{hex, maps};
+use crate::looks::{numbers_in, read};
 use crate::mountpoint::Connection;
 use crate::rejoin::processes::Process;
 use crate::threads::spawn_blocking;
@@ -62,10 +62,10 @@ pub fn mappings_of(thread: u32, connection: Connection) -> Vec<(Range<u64>, Held
     maps(thread).lines().filter_map(mapped).collect()
 }
 
-fn files_held(process: u32, connection: Connection) -> Vec<Held> {
+pub fn files_held(process: u32, connection: Connection) -> Vec<Held> {
     let thread = live_thread_of(process);
     let open = |descriptor| {
-        number_of(&format!("/proc/{thread}/fd/{descriptor}"), connection)?;
+        number_of(format!("/proc/{thread}/fd/{descriptor}"), connection)?;
         let info = read(thread, &format!("fdinfo/{descriptor}"))?;
         let flags = i32::from_str_radix(field(&info, "flags:")?.trim(), 8).ok()?;
         let number = field(&info, "ino:")?.trim().parse().ok().filter(|_| flags & libc::O_PATH == 0)?;

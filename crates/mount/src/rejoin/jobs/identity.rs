@@ -9,7 +9,7 @@ use allmend_env::{Instant, timeout};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use crate::callers::looks::read;
+use crate::looks::read;
 use crate::rejoin::processes::Process;
 use crate::threads::spawn_blocking;
 

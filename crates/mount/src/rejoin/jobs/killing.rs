@@ -14,7 +14,7 @@ use std::os::fd::OwnedFd;
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
-use crate::callers::looks::{Look, insist};
+use crate::looks::{Look, insist};
 use crate::rejoin::processes::{Process, children_of};
 
 /// Processes that cannot be killed may fork for ever.

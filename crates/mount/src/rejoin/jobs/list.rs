@@ -9,6 +9,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process, test_kill_process_group};
 use serde::{Deserialize, Serialize};
 
+use super::killing::Targets;
 use crate::rejoin::processes::Process;
 
 /// What a successor must know too.
@@ -43,6 +44,12 @@ fn line_of(process: &Process) -> impl Iterator<Item = Process> {
 }
 
 impl List {
+    /// Bars those that have been killed, until they are gone.
+    pub fn add(&mut self, ended: Targets) {
+        self.processes.extend(ended.processes);
+        self.process_groups.extend(ended.groups);
+    }
+
     pub fn bars_anyone(&self) -> bool {
         !(self.process_groups.is_empty() && self.processes.is_empty() && self.untold.is_empty())
     }

@@ -13,8 +13,8 @@ use rustix::fs::{Mode, OFlags};
 
 use super::holders::{live_thread_of, mappings_of};
 use super::killing::Targets;
-use crate::callers::looks::{insist, numbers_in};
 use crate::device::own_calls::inode_of;
+use crate::looks::{insist, numbers_in};
 use crate::mountpoint::Connection;
 use crate::rejoin::processes::{Process, has_ended};
 use crate::threads::spawn_blocking;

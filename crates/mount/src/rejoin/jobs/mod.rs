@@ -1,10 +1,12 @@
 //! Ending the jobs of this machine that have lost something.
 //!
 //! **A job is a process group, and all that its processes start.** `killing` ends one, once `identity` has shown that its ids
-//! are still its own. `list` bars whatever is left. `holders` finds who has which files. `mappers` is for after `umount -f`.
+//! are still its own. `list` bars whatever is left. `holders` finds who has which files. `mappers` is for after `umount -f`,
+//! and `inherited` for an upgrade.
 
 mod holders;
 mod identity;
+mod inherited;
 mod killing;
 mod list;
 mod mappers;
@@ -21,6 +23,7 @@ use allmend_fuse::{Holder, Jobs, Loser, Loss, Member, lockers};
 use futures::future::{LocalBoxFuture, join_all};
 use rustc_hash::FxHashMap;
 
+pub use self::holders::files_held;
 use self::identity::{any_started_by, is_same_group};
 use self::killing::{Targets, spared_among};
 use self::list::{List, group_exists, process_of};
@@ -60,6 +63,9 @@ impl Barred {
             list: list.into(),
             verdicts: RefCell::default(),
         });
+        if !note.is_empty() {
+            state.change(|list| inherited::take_in(&note, list))?;
+        }
         spawn(State::keep_forgetting(Rc::downgrade(&state)));
         Ok(Self(state))
     }
@@ -149,10 +155,7 @@ impl State {
     }
 
     fn bar(&self, ended: Targets) {
-        self.change(|list| {
-            list.processes.extend(ended.processes);
-            list.process_groups.extend(ended.groups);
-        });
+        self.change(|list| list.add(ended));
     }
 
     async fn keep_forgetting(this: Weak<Self>) -> Option<()> {
