@@ -420,7 +420,7 @@ fn cached_size(file: &File) -> u64 {
 }
 
 /// Two nodes, of which node 0 has this C `source` in front of the C library.
-fn compile_preload(farm: &Farm, source: &str) -> std::path::PathBuf {
+pub fn compile_preload(farm: &Farm, source: &str) -> std::path::PathBuf {
     let library = farm.dir().join("preload");
     fs::write(library.with_extension("c"), source).unwrap();
     let mut compiler = Command::new("cc");

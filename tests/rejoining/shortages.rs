@@ -1,4 +1,4 @@
-//! A node that is short of something may be late, but never takes a look that has failed for an answer.
+//! A mount that is short of something may be late. It neither ends, nor takes a look that has failed for an answer.
 
 use std::io::Read;
 use std::net::TcpStream;
@@ -6,8 +6,8 @@ use std::net::TcpStream;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use super::jobs::{CHILD_WITH_ID, loser};
-use super::rig::{Fault, Rig, node_of};
-use crate::common::{Farm, wait_until};
+use super::rig::{Fault, Rig, mounts, node_of};
+use crate::common::{Farm, Signal, wait_until};
 
 /// Runs `work` while `process` can have only descriptors below `limit`.
 fn with_descriptors<T>(process: u32, limit: u64, work: impl FnOnce() -> T) -> T {
@@ -28,6 +28,7 @@ fn a_barred_job_stays_barred_while_its_node_has_no_descriptor_to_spare() {
         "{CHILD_WITH_ID}first = child(lambda: (os.setsid(), os.stat('lost'), pause()))
 ending(first); time.sleep(0.05)
 def overwrite():
+    os.setuid(1234)
     for change in lambda: put('lost', b'BAD'), lambda: open('lost', 'w'), lambda: os.unlink('lost'):
         try: change()
         except OSError as error: say(errno.errorcode[error.errno])
@@ -37,7 +38,7 @@ child_with_id(first, lambda: (os.setsid(), pause('stranger'), overwrite())); end
         agent.go("half");
         agent.wait_for_log("at stranger");
     });
-    rig.put("lost", "new");
+    rig.shell("printf new >1/lost; chown 1234 1 1/lost");
     with_descriptors(node_of(&rig.node(0)).as_raw_pid() as u32, 6, || {
         agent.go("stranger");
         agent.expect(&["EIO"; 3]);
@@ -78,4 +79,87 @@ fn callers_that_say_nothing_get_only_a_share_of_the_descriptors() {
         assert!(most < before + 280, "it had {most} descriptors");
     });
     farm.finish();
+}
+
+#[test]
+fn a_mount_waits_until_its_supervisor_can_start_a_successor() {
+    let rig = Rig::new(&[]);
+    let (mount, job) = (rig.node(0), rig.job("put('scene'); pause(); say(get('scene'))"));
+    with_descriptors(mount.pid(), 6, || {
+        rustix::process::kill_process(node_of(&mount), Signal::KILL).unwrap();
+        wait_until("its try", || mount.log().contains("Too many open files"));
+    });
+    job.expect(&["job"]);
+    rig.finish();
+}
+
+#[test]
+fn or_until_that_can_start_its_threads() {
+    let rig =
+        Rig(Farm::with(0, crate::common::Setup { mount_options: vec!["--rejoin"], ..Default::default() }));
+    let is_short = rig.dir().join("short");
+    let source = format!(
+        "#define _GNU_SOURCE\n#include <dlfcn.h>\n#include <errno.h>\n#include <unistd.h>
+int pthread_create(void *a, void *b, void *c, void *d) {{
+    int (*next)(void *, void *, void *, void *) = dlsym(RTLD_NEXT, \"pthread_create\");
+    return access({is_short:?}, F_OK) ? next(a, b, c, d) : EAGAIN;
+}}"
+    );
+    let library = crate::coherence::stale_pages::compile_preload(&rig, &source);
+    let mount = rig.spawn(0, |command| _ = command.env("LD_PRELOAD", &library));
+    mount.wait_until_mounted();
+    let job = rig.job("put('scene'); pause(); say(get('scene'))");
+    std::fs::write(&is_short, "").unwrap();
+    rustix::process::kill_process(node_of(&mount), Signal::KILL).unwrap();
+    wait_until("six tries", || {
+        assert_eq!(mount.exit_status(), None, "the mount has ended: {}", mount.log());
+        mount.log().matches("cannot start a thread").count() > 5
+    });
+    std::fs::remove_file(&is_short).unwrap();
+    job.expect(&["job"]);
+    wait_until("the successor's word", || mounts(&mount) > 1);
+    rig.finish();
+}
+
+#[test]
+fn a_log_that_nobody_reads_holds_up_no_call_and_loses_no_line() {
+    let farm = Farm::new(0);
+    let fifo = farm.dir().join("pipe");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &fifo, rustix::fs::Mode::RWXU).unwrap();
+    let how = rustix::fs::OFlags::RDWR | rustix::fs::OFlags::NONBLOCK | rustix::fs::OFlags::CLOEXEC;
+    let mut pipe = std::fs::File::from(rustix::fs::open(&fifo, how, rustix::fs::Mode::empty()).unwrap());
+    while std::io::Write::write(&mut pipe, b"\n").is_ok() {}
+    // The tests' build would write of its failpoints by itself.
+    let script = format!("unset ALLMEND_FAILPOINTS; exec \"$@\" 2>{}", fifo.display());
+    let node = farm.spawn(0, |command| in_shell(command, &script));
+    wait_until("the mount", || allmend_rig::is_mounted(node.root()));
+    assert_eq!(farm.shell("echo frame >0/file; cat 0/file"), "frame\n");
+    let mut log = Vec::new();
+    wait_until("its lines", || {
+        _ = pipe.read_to_end(&mut log);
+        String::from_utf8_lossy(&log).contains(allmend_rig::MOUNTED)
+    });
+    farm.finish();
+}
+
+#[test]
+fn an_upgrade_that_logs_to_the_mount_is_refused_before_the_old_node_lets_go() {
+    let rig = Rig::new(&[]);
+    let (mount, log) = (rig.node(0), rig.path(0, "upgrade.log"));
+    let node = node_of(&mount);
+    let mut command =
+        crate::common::allmend(["mount", &rig.url(), mount.root().to_str().unwrap(), "--rejoin"]);
+    in_shell(&mut command, &format!("exec \"$@\" 2>{}", log.display()));
+    assert!(!rig.start(command).wait().success());
+    assert!(rig.get("upgrade.log").contains("would wait for itself"), "{}", rig.get("upgrade.log"));
+    assert_eq!(node_of(&mount), node);
+    rig.finish();
+}
+
+/// Has a `script` run `command`, as its arguments.
+fn in_shell(command: &mut std::process::Command, script: &str) {
+    let mut shell = std::process::Command::new("sh");
+    shell.args(["-c", script, "sh"]).arg(command.get_program()).args(command.get_args());
+    shell.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    *command = shell;
 }

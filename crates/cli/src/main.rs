@@ -15,6 +15,7 @@ mod help;
 mod inspect;
 mod leaving;
 mod listeners;
+mod log;
 mod lun;
 mod manual;
 mod measure;
@@ -138,7 +139,7 @@ fn main() -> ExitCode {
         .with_env_filter(filter)
         .with_target(false)
         .with_ansi(std::io::IsTerminal::is_terminal(&std::io::stderr()))
-        .with_writer(std::io::stderr)
+        .with_writer(|| log::Log)
         // It would report a failed write to the same full log, and panic.
         .log_internal_errors(false)
         .init();

@@ -217,6 +217,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     args.config().cluster.timing.check().map_err(|rule| anyhow!("{rule}; see `allmend mount --help`"))?;
+    crate::log::never_wait();
     raise_file_limit();
     reserve_descriptors(2 * u64::from(allmend_format::SLOTS_MAX));
     raise_priority();

@@ -92,5 +92,5 @@ pub(crate) use say;
 
 /// Like `eprintln!`, but a full log or a lost terminal does not abort the process.
 pub fn complain(text: impl Display) {
-    let _ = writeln!(io::stderr(), "{text}");
+    let _ = crate::log::Log.write_all(format!("{text}\n").as_bytes());
 }

@@ -11,7 +11,7 @@ use allmend_env::{block_on, pause_for, sleep};
 use allmend_format::{Superblock, VolumeId};
 use allmend_fs::{Config, Fs, VolumeError};
 use allmend_iscsi::Disk;
-use allmend_mount::{Exit, Heir, Link, Session, Supervisor, exit_after};
+use allmend_mount::{Exit, Heir, Link, Session, Supervisor, exit_after, is_shortage};
 use anyhow::{Context, Result, anyhow, ensure};
 
 use super::{Args, say_ready, wait_for_ports};
@@ -206,6 +206,9 @@ async fn has_been_put_back(link: &Link, disk: &Disk, superblock: &Superblock) ->
 /// How a successor that has met this `error` asks for another. `None` if that would do no better.
 fn exit_for(error: &anyhow::Error) -> Option<Exit> {
     use allmend_cluster::Error::{Disk, Stopped};
+    if error.chain().filter_map(|cause| cause.downcast_ref()).any(is_shortage) {
+        return Some(Exit::Replaced);
+    }
     let of_cluster = |error: &allmend_cluster::Error| match error {
         Disk(_) => Some(Exit::Replaced),
         Stopped(reason) => exit_after(reason),

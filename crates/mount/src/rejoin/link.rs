@@ -16,7 +16,7 @@ use allmend_fuse::tables::{Field, Header, Tables};
 use allmend_fuse::{Adapter, Precautions};
 
 use super::channel::{Channel, Message, Mounted};
-use super::jobs::Barred;
+use super::jobs::{Barred, files_held};
 use super::memory;
 use crate::Options;
 use crate::device::Device;
@@ -109,6 +109,12 @@ impl Link {
         if self.mounted.as_ref().is_some_and(|it| pid_namespace().ok() != Some(it.pid_namespace)) {
             return Err(io::Error::other(
                 "the running mount is of another PID namespace; run this in that one",
+            ));
+        }
+        let uses = |it: &Mounted| !files_held(std::process::id(), it.attachment.connection()).is_empty();
+        if self.mounted.as_ref().is_some_and(uses) {
+            return Err(io::Error::other(
+                "this command has its log, its program or another file on the mount, and would wait for itself; keep those on a local disk",
             ));
         }
         // An earlier release sets neither. Its watchdog hides the ends of files once its node is lost, which only it can undo.

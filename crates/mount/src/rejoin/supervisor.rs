@@ -34,6 +34,7 @@ use super::channel::{Channel, Message, Mounted, Received, Watched, socket_pair};
 use super::link::{Exit, SUPERVISED};
 use super::{memory, processes};
 use crate::mountpoint::{Connection, MountTable, hold_namespace};
+use crate::threads::is_shortage;
 
 /// So many nodes in a row may break down within [`SHORT_LIFE`] of their start. A call that crashes one is sent to the next.
 const BREAKDOWNS_MAX: u32 = 5;
@@ -152,7 +153,11 @@ impl Supervisor {
                     } else if !node.has_served {
                         sleep(RETRY).await;
                     }
-                    let next = this.start(node.program.try_clone()?, false)?;
+                    let next = tokio::select! {
+                        biased;
+                        next = this.start_successor(&node) => next?,
+                        () = quit() => return Err(io::Error::other("the node has ended without leaving")),
+                    };
                     this.replace(&mut node, next);
                 }
             }
@@ -222,8 +227,25 @@ impl Supervisor {
         [&self.memory, &self.watchdogs_line].into_iter().chain(mount).map(AsFd::as_fd).collect()
     }
 
+    /// Calls wait for as long as the machine is short of what that takes.
+    async fn start_successor(&self, last: &Node) -> io::Result<Node> {
+        let mut has_said = false;
+        loop {
+            match last.program.try_clone().and_then(|program| self.start(program, false)) {
+                Err(error) if is_shortage(&error) => {
+                    if !std::mem::replace(&mut has_said, true) {
+                        tracing::warn!("calls wait until a successor can be started: {error}");
+                    }
+                    sleep(RETRY).await;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
     fn start(&self, program: OwnedFd, is_upgrade: bool) -> io::Result<Node> {
         let ((ours, theirs), supervisor) = (socket_pair()?, rustix::process::getpid());
+        let channel = Channel::new(ours)?;
         // By way of this process, since a script's interpreter opens it when the child's own copy has been closed.
         let mut command =
             Command::new(format!("/proc/{}/fd/{}", supervisor.as_raw_pid(), program.as_raw_fd()));
@@ -239,12 +261,12 @@ impl Supervisor {
                 .ok_or(io::ErrorKind::BrokenPipe.into())
         };
         // SAFETY: it makes only plain system calls.
-        let child = unsafe { command.pre_exec(prepare) }.spawn()?;
-        let (process, channel) =
-            (pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?, Channel::new(ours)?);
+        let mut child = unsafe { command.pre_exec(prepare) }.spawn()?;
+        let watch = |child: &Child| Watched::new(pidfd_open(Pid::from_child(child), PidfdFlags::empty())?);
+        // It has been told nothing yet, and so has done nothing.
+        let process = watch(&child).inspect_err(|_| _ = child.kill().and_then(|()| child.wait()))?;
         let mounted = self.mounted.as_ref().map(|(mounted, _)| mounted.clone());
         channel.send(&Message::Start { mounted, is_upgrade }, &self.descriptors());
-        let process = Watched::new(process)?;
         Ok(Node { child, channel, process, program, started: now(), has_served: false, code: None })
     }
 
