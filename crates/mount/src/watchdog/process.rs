@@ -186,6 +186,13 @@ impl Watch<'_> {
             libc::prctl(libc::PR_SET_PDEATHSIG, died());
             // Other nodes count on its speed, however busy the machine. Only root may ask for this.
             libc::setpriority(libc::PRIO_PROCESS, 0, -20);
+            // That counts only within its session, if the kernel schedules by those.
+            _ = rustix::fs::open(
+                c"/proc/self/autogroup",
+                rustix::fs::OFlags::WRONLY,
+                rustix::fs::Mode::empty(),
+            )
+            .and_then(|group| rustix::io::write(group, b"-20"));
             self.close_all_but([self.abort.as_raw_fd(), self.kernel.0.as_raw_fd(), ready].map(Some));
             crate::mountpoint::hold_namespace();
             libc::close(ready);
