@@ -1,6 +1,6 @@
 # Pages stayed behind a busy one while their node was silent
 
-Fixed for pages that are being read. Open after `umount -f` on the newest kernels, for [some daemons](#what-is-left); for over a thousand dirty pages, with `--writable-mappings`; and for the old end on a silent node that has no [read gate](../decisions/read-gate.md).
+Fixed for pages that are being read, and after `umount -f`. Open for over a thousand dirty pages, with `--writable-mappings`. A node [no longer serves without a read gate](a-node-served-without-its-read-gate.md).
 
 ## How it showed
 
@@ -39,16 +39,20 @@ Linux 6.1 and 6.12 still take notifications, so the node drops all pages before 
 There no file opens either. But to map a direct descriptor drops its file's pages without a request (`fuse_file_mmap`), so the node borrows the descriptors that programs have (`mountpoint/forced.rs`).
 One that uses the page cache drops only the pages that nobody uses. If any is left, its holder is killed.
 
-A mapping whose descriptor is closed has none to borrow. But the node has not heard its `RELEASE`, and knows who has opened it and who has closed it (`mmap/users.rs`). Unless the file was seen without pages, those are killed, with their
-process groups and descendants (`rejoin/jobs/mappers.rs`). A member of the group that is older than the descriptor cannot have inherited it, and goes on if the opener is known. That costs two cheap system calls at each `open`, and no request.
+A mapping whose descriptor is closed has none to borrow. Unless its inode was seen without pages, whoever has it in `/proc/PID/maps` is killed (`rejoin/jobs/mappers.rs`). The search is repeated for processes that start meanwhile.
+
+At first the node guessed instead. It noted who had opened and who had closed each descriptor, and killed their groups and descendants. That missed [some daemons](#what-was-left), killed jobs that had only read, and cost two system calls at each `open`. It has been taken out.
 
 If the connection ends before the watchdog has dropped the pages of a paused or dead node, it starts the same work in a process of its own (`watchdog/evictor.rs`). So `kill -9` of a node, with `umount -f` at once, can kill a job that
-was only reading, and has closed its file at the first error. The tests' rig does just that to end a farm, and so now kills the watchdogs too.
+has a file open. The tests' rig does just that to end a farm, and so now kills the watchdogs too.
 
-## What is left
+The search takes one look at each process, once, and only if pages are left. A process whose memory is locked by a call on another hung file system keeps the node from leaving for 30 s, and it then stops.
+It cannot reach `init`, a process outside the node's PID namespace, or a descriptor that is in flight in a socket.
 
-On such a kernel, a process escapes that has inherited the mapping without ever having the descriptor, has left the group and the session, and has lost its parent. So does one that the node has not heard close it, and `init`.
-This argument was to put that outside. [A second reader (a model) rejected its third step](../checks/second-reading-of-the-last-rows.md#proofs-that-do-not), so the corner is open.
+## What was left
+
+Under the guess, a process escaped that had inherited the mapping without ever having the descriptor, has left the group and the session, and has lost its parent. So does one that the node has not heard close it, and `init`.
+This argument was to put that outside. [A second reader (a model) rejected its third step](../checks/second-reading-of-the-last-rows.md#proofs-that-do-not), and the search has since been built.
 
 1. Once the connection has ended, only a descriptor of that inode drops mapped pages, and none can be opened.
 2. To have one in time, the node must open the file itself while it is in ordinary use, since nothing announces the unmount, and no request tells of a mapping. A second open breaks a write lease or has it refused, with no fault (term 1).
@@ -72,7 +76,7 @@ None is dropped either if the watchdog is killed with its node, or could not sta
 
 `a_paused_node_loses_the_pages_that_lie_behind_and_between…` and `a_node_without_its_disk_loses_the_pages_that_lie_behind_a_dirty_one…`, in `tests/coherence/stale_pages.rs`.
 All four in `tests/rejoining/pages.rs` fail without the drop between fills and the end of a fenced node.
-Also `a_forced_unmount_leaves_no_pages_of_a_file_that_has_a_descriptor` and `tests/coherence/forced_unmount.rs`. For the rest, `nor_does_one_that_has_never_had_the_descriptor` and `…_among_thousands_of_dirty_ones`.
+Also `a_forced_unmount_leaves_no_pages_of_a_file_that_has_a_descriptor` and `tests/coherence/forced_unmount.rs`. There `nor_does_one_that_has_never_had_the_descriptor` fails with the guess. For the rest, `…_among_thousands_of_dirty_ones`.
 
 ## Cost
 

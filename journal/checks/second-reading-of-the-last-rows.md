@@ -25,7 +25,7 @@ What is said of 7.3 and of other functions is the authors'. Four findings were r
 
 A tester has since found [another way to lose data](testers-of-luns-and-snapshots.md#finds): to mount a copy of LUN 0 that keeps its SCSI name. It is in no row, and was not judged here. It has since been [fixed](../decisions/several-luns.md#a-copy-that-keeps-its-name).
 
-Lines 21, 100, 101 and 111 are not being worked on. Each lever has a price that the project has not accepted, so each needs a decision, and no proof.
+Lines 21, 100, 101 and 111 were not being worked on. Each lever had a price that the project had not accepted, so each needed a decision, and no proof. [That has since been made](../decisions/the-last-rows.md).
 
 ### Proofs that hold
 

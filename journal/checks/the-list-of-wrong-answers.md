@@ -46,7 +46,7 @@ The trials that failed are in the history: `194efe78` for `getcwd`, `fee19383` f
 
 | Line | Bug | End | How, and the test |
 |--:|---|---|---|
-| 21 | [pages-stay-behind-a-busy-one](../bugs/pages-stay-behind-a-busy-one.md) | fixed; one corner is open | Linux 6.1 and 6.12 still take notifications. On 7.3 whoever may have mapped the file is killed, by the node or its watchdog: `coherence::forced_unmount`. [The corner](../bugs/pages-stay-behind-a-busy-one.md#what-is-left) is a daemon that has never had the descriptor. |
+| 21 | [pages-stay-behind-a-busy-one](../bugs/pages-stay-behind-a-busy-one.md) | fixed; one corner is open | Linux 6.1 and 6.12 still take notifications. On 7.3 whoever may have mapped the file is killed, by the node or its watchdog: `coherence::forced_unmount`. [The corner](../bugs/pages-stay-behind-a-busy-one.md#what-was-left) is a daemon that has never had the descriptor. |
 | 30 | [getcwd-on-a-paused-node-shows-the-old-path](../bugs/getcwd-on-a-paused-node-shows-the-old-path.md) | fixed; outside on a silent node; [the last two corners](../decisions/renames-take-turns.md#the-last-two-corners) await a second reader | [Renames wait, and take turns](../decisions/renames-take-turns.md): `of_two_moves_that_cross_…`, `a_rename_waits_for_a_live_node_…`. [So they do](../decisions/renames-take-turns.md#five-corners) through a reload (`rejoining::paths`), for a node that is slow to be listed and for one that a creator has not heard from (`a_creator_tells_…`). Below a second inode `getcwd` fails for a moment (`a_job_below_a_second_inode_…`). [The proof](../bugs/getcwd-on-a-paused-node-shows-the-old-path.md#why-only-linux-can-end-it-on-a-silent-node) rests on the promise that a pause fails no job. |
 | 51 | [lease-outlives-a-hidden-pause](../bugs/lease-outlives-a-hidden-pause.md) | outside | [A power switch](../bugs/lease-outlives-a-hidden-pause.md#why-only-a-power-switch-can-end-it). `stat` and `read` have a lever, which gives up every cache. |
 | 91 | [pages-stay-behind-a-busy-one](../bugs/pages-stay-behind-a-busy-one.md) | fixed; dirty pages are refused | Whoever reads the requests drops the pages between them, and a fenced node that does not has them taken from it. `rejoining::pages`. Dirty pages take `--writable-mappings`. |

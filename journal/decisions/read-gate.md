@@ -48,7 +48,7 @@ The caller's processor time, on two mounts of one release build, of which one ha
 
 So a read costs about 0.1 µs more. That is little beside a request, but will show once reads are served from the page cache. What the marks add to an `open` is lost in the difference between the two nodes.
 
-Each node takes one of root's 128 fanotify groups, and does without the gate if none is left: only a setting of the whole machine gives more, and a mount may need none. For any other reason, a fresh mount without a gate or a watchdog is refused. It used to go on with a line in the log. The group is replaced where it would [break a write lease](../bugs/the-gate-breaks-a-write-lease.md).
+Each node takes one of root's 128 fanotify groups, and [is refused if none is left](../bugs/a-node-served-without-its-read-gate.md). For any other reason too, a fresh mount without a gate or a watchdog is refused. It used to go on with a line in the log. The group is replaced where it would [break a write lease](../bugs/the-gate-breaks-a-write-lease.md).
 
 ## Test
 
