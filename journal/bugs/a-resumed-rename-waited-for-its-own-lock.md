@@ -21,12 +21,14 @@ The first test passed without the fix too. It used one failpoint twice in one cl
 ## Fix
 
 A rename that the tables' note names counts as having seen nothing. So it is not recorded a second time.
-And a reply that cannot know which inodes are locked hides nothing below a directory's only inode. With several, it waits a second at most, and the hiding ends after the reply.
+And only a rename's own lookups tell which inodes it has locked. Those are left alone, and so is every inode if it has seen nothing (`dentries/hiding.rs`).
+
+A limit on the wait was built too. It ended the hang, but would have taken `getcwd` from the jobs below the right inode.
 
 ## Cost
 
-Each rename with `--rejoin` reads the note of unanswered renames. If a resumed one does meet a second inode, `getcwd` below that can show the old path once that second has run out.
+Each rename with `--rejoin` reads the note of unanswered renames. After a takeover, a job below a true second inode has the old path from the reply until the node has followed.
 
 ## Test
 
-`a_rename_of_a_directory_with_a_subdirectory_returns_after_a_takeover`, in `tests/rejoining/turns.rs`. The tester's four scripts did not hang in 88 further kills.
+`a_rename_of_a_directory_with_a_subdirectory_returns_after_a_takeover`, in `tests/rejoining/turns.rs`. `an_exchange_of_directories_with_subdirectories_returns_after_a_takeover`, in `paths.rs`, passed without the fix while it had the subdirectories open.

@@ -1,34 +1,25 @@
-# An upgrade from 0.2.0 forgot barred jobs
+# An upgrade forgot some of the jobs that the old node had barred
 
-**Fixed.** A tester (a model) found it at `0ffce882`, which was never released.
+**Fixed.** Found by a tester (a model), in every try. It was in no release.
 
 ## How it showed
 
-A node of `13624fb9` was killed, and a job lost its stores or its lock. The node was then reloaded into the new program while that job still ran.
-
-- In `timeout 99 render && mv frame.part frame`, `render` ended with 0, and the script published a frame of zeros.
-- A background step of a script that had lost its `flock` overwrote what the lock's next holder had saved.
-
-After a reload into the old program, both got `EIO`.
+A node of protocol 12 had crashed, and its successor had barred a job. That was then reloaded. An orphan of the job overwrote what a lock's next holder had saved. And a script published a frame of zeros, since its step, which had lost its stores, ended with 0.
 
 ## Cause
 
-The old release only barred jobs, and kept a list of groups, debts and marked processes. The new one kills them, and has a shorter list with other names. It read the old note with `#[serde(default)]`, which dropped the rest in silence.
-The tests of rolling reloads had no job that was barred beforehand.
+The new release kills where the old one watched and marked, so its list has other fields. It read the old list with defaults, and so dropped `groups`, `debts` and `marked` in silence.
 
 ## Fix
 
-`rejoin/jobs/earlier.rs` translates the note. Its groups are barred, and so is each script above a step with lost work. An agent above such a step gets one error. Processes that bear one of the list's marks are barred too, which finds the orphans that have left their group.
+`mount/src/rejoin/jobs/inherited.rs` reads those. The groups and the marked processes are barred. A step that has lost work is killed, so its starter hears. If it has ended already, its starter is barred, or gets one error if it may be an agent.
 
-| In place of that | Why not |
-|---|---|
-| Refuse the upgrade while the list is not empty | A new program also succeeds an old one that has crashed, and cannot refuse then. |
-| Kill those jobs | The old list has no times, so nothing shows that its ids are still theirs. |
+To refuse the upgrade while anybody is barred would be shorter. But one forgotten daemon would then block it, and the list can grow after the check.
 
 ## Cost
 
-The old release spared what a barred agent started later, and a script whose step failed. After the reload these fail too.
+A job that a barred script had launched as another user or in another control group has the mark too, and is now barred. Going back to the old release still forgets the groups of the new one, whose members have been killed.
 
 ## Test
 
-`a_script_whose_step_has_lost_work_under_the_previous_release_cannot_publish_after_the_reload` and the test after it, in `tests/rejoining/rolling.rs`. The previous release there is now `13624fb9`.
+`an_orphan_of_a_job_that_the_old_release_has_barred_stays_barred` and `a_script_publishes_nothing_that_its_step_has_lost_under_the_old_release`, in `tests/rejoining/rolling.rs`.

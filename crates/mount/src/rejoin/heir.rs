@@ -7,7 +7,6 @@
 use std::cell::RefCell;
 use std::io;
 use std::os::fd::AsFd;
-use std::path::Path;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -29,6 +28,7 @@ use crate::Options;
 use crate::callers::procfs::{self, Procfs};
 use crate::device::Device;
 use crate::device::probe::probe;
+use crate::looks::attributes_of;
 use crate::mountpoint::Mountpoint;
 use crate::threads;
 use crate::watchdog::gate::Gate;
@@ -211,6 +211,6 @@ impl Heir {
     }
 
     fn is_of_predecessor(&self, thread: u32) -> bool {
-        thread != 0 && Path::new(&format!("/proc/{}/task/{thread}", self.predecessor)).exists()
+        thread != 0 && attributes_of(format!("/proc/{}/task/{thread}", self.predecessor)).is_some()
     }
 }

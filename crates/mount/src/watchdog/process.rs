@@ -186,6 +186,13 @@ impl Watch<'_> {
             libc::prctl(libc::PR_SET_PDEATHSIG, died());
             // Other nodes count on its speed, however busy the machine. Only root may ask for this.
             libc::setpriority(libc::PRIO_PROCESS, 0, -20);
+            // That counts only within its session, if the kernel schedules by those.
+            _ = rustix::fs::open(
+                c"/proc/self/autogroup",
+                rustix::fs::OFlags::WRONLY,
+                rustix::fs::Mode::empty(),
+            )
+            .and_then(|group| rustix::io::write(group, b"-20"));
             self.close_all_but([self.abort.as_raw_fd(), self.kernel.0.as_raw_fd(), ready].map(Some));
             crate::mountpoint::hold_namespace();
             libc::close(ready);
@@ -267,7 +274,7 @@ impl Watch<'_> {
             && self.gate.get().is_some_and(Gate::is_needed);
         match is_due.then(|| self.fork()) {
             Some(0) => {
-                _ = evictor::become_one(notices, WITH_PAGES, self.connection, self.node as u32);
+                _ = evictor::become_one(notices, WITH_PAGES, self.connection);
                 // SAFETY: it ends the process.
                 unsafe { libc::_exit(1) }
             }
@@ -278,9 +285,7 @@ impl Watch<'_> {
 
     /// Makes the kernel discard the replies that would start a timeout after the lease. It takes a microsecond for each busy thread.
     fn expire_grants(&self) {
-        let places = 0..self.notices.places_used(List::Granted);
-        let inodes = places.filter_map(|place| self.notices.inode_at(List::Granted, place));
-        inodes.for_each(|inode| self.kernel.expire_attributes(inode));
+        self.notices.inodes(List::Granted).for_each(|inode| self.kernel.expire_attributes(inode));
     }
 
     /// Notes whether pages may lie behind busy ones. False while the `sweeps` have yet to show that.
