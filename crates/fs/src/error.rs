@@ -82,6 +82,9 @@ pub enum Error {
     /// See [`Caller::may_remove`](crate::Caller::may_remove) and [`WriteAt::EndAt`](crate::WriteAt::EndAt).
     #[error("what the caller found is elsewhere by now")]
     Displaced,
+    /// See [`Caller::means`](crate::Caller::means).
+    #[error("the name stands for another file than the caller means")]
+    OtherFile,
     /// Nothing is written, since a silent node may have the file's pages. See [`Fs::outlast_silent_pages`](crate::Fs::outlast_silent_pages).
     #[error("a silent node may have pages of the file")]
     SilentPages,
@@ -145,7 +148,7 @@ impl Error {
             // Programs such as `mv` then copy instead.
             Self::TooDeep | Self::OtherQuota => libc::EXDEV,
             Self::OverQuota | Self::NoAllowance { .. } => libc::EDQUOT,
-            Self::QuotaBusy => libc::EBUSY,
+            Self::QuotaBusy | Self::OtherFile => libc::EBUSY,
             Self::TooManyQuotas => libc::ERANGE,
             Self::NotPublished => libc::EAGAIN,
             Self::Unanswered => libc::EIO,

@@ -46,6 +46,12 @@ pub trait Caller {
         true
     }
 
+    /// The files from which alone its removal or rename may take the name, if it cares. With another it fails with
+    /// [`Error::OtherFile`]. No owner could be told that, so such a call fetches its directories.
+    fn means(&self) -> Option<&[FileId]> {
+        None
+    }
+
     /// Whether the call has the [`Turn`](crate::Turn), or needs none. If not, a rename that turns out to move a directory which
     /// other kernels may have, or a file that they have open, fails with [`Error::Displaced`].
     fn has_turn(&self) -> bool {

@@ -8,7 +8,7 @@ use allmend_format::quota::QuotaId;
 use allmend_format::{FileId, NodeId};
 
 use super::entries::check_name;
-use super::owner::{Asker, Call, CallId, Order};
+use super::owner::{Asker, Call, CallId, Order, TRIES_MAX};
 use super::scope::{Origin, Scope};
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Provisional, Shared, now};
@@ -52,7 +52,7 @@ impl Fs {
         }
         self.note_removal(dir, name);
         self.with_space(async |space| {
-            let mut tries = 0;
+            let mut tries = first_try(caller);
             while let Some(owner) = self.owner_of(dir, tries).await? {
                 let ask = self.remove_through((dir, owner), name, is_directory, caller, space, &mut tries);
                 if let Some(file) = Box::pin(ask).await? {
@@ -119,6 +119,7 @@ impl Fs {
         forwarded: Option<(CallId, Order)>,
     ) -> Result<FileId> {
         let child = scope.inode(scope.targets[0].ok_or(Error::NotFound)?.file);
+        expect_meant(child.id, caller)?;
         scope.inode(dir).permissions(self).await?.check_removal(caller, &child.permissions(self).await?)?;
         expect_removable(child, is_directory, caller)?;
         let label = scope.inode(dir).fields().handed_down();
@@ -157,6 +158,16 @@ impl Fs {
         }
         Ok(keeping)
     }
+}
+
+/// The count of tries with which a call begins. After [`TRIES_MAX`] it turns to no owner.
+pub(super) fn first_try(caller: &dyn Caller) -> u32 {
+    if caller.means().is_some() { TRIES_MAX } else { 0 }
+}
+
+/// Fails if `caller` means to take the name from another file than this.
+pub(super) fn expect_meant(file: FileId, caller: &dyn Caller) -> Result<()> {
+    if caller.means().is_none_or(|meant| meant.contains(&file)) { Ok(()) } else { Err(Error::OtherFile) }
 }
 
 /// Fails unless `file` may lose its name to a caller that expects a directory, or expects none.

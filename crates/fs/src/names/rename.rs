@@ -17,7 +17,7 @@ use futures::future::try_join_all;
 use super::entries::check_name;
 use super::owner::{Asker, Call, CallId, NewName, Order, TRIES_MAX};
 use super::remove::Keeping;
-use super::remove::expect_removable;
+use super::remove::{expect_meant, expect_removable, first_try};
 use super::scope::{Origin, Scope};
 use crate::inode::txn::Edit;
 use crate::inode::{Provisional, now};
@@ -82,7 +82,7 @@ impl Fs {
     ) -> Result<Renamed> {
         let began = env::now();
         self.with_space(async |space| {
-            let mut tries = 0;
+            let mut tries = first_try(caller);
             loop {
                 let renamed = match self.owners_of(names, tries).await? {
                     [None, None] => {
@@ -244,6 +244,7 @@ impl Fs {
     ) -> Result<Renamed> {
         let [(from_dir, from), (to_dir, to)] = names;
         let (moved, other) = (scope.targets[0].ok_or(Error::NotFound)?, scope.targets[1]);
+        expect_meant(moved.file, caller)?;
         let renamed = Renamed { moved: moved.file, other: other.map(|other| other.file) };
         match (rule, other) {
             _ if scope.encloses[0] => return Err(Error::Invalid),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use allmend_env::sleep;
-use allmend_fs::{Caller, Capability, Error, Rename, SetAttr, User};
+use allmend_fs::{Caller, Capability, Error, FileId, Rename, SetAttr, User};
 
 use super::{BEFORE, owned_directory, state};
 use crate::rig::*;
@@ -23,6 +23,51 @@ fn a_caller_without_the_right_takes_no_name_through_an_owner() {
         attempts.await;
         assert_eq!(state(&owner, dir).await, BEFORE);
     });
+}
+
+#[test]
+fn a_caller_takes_a_name_only_from_the_file_that_it_means_although_the_directory_has_an_owner() {
+    struct Particular([FileId; 1]);
+
+    impl Caller for Particular {
+        fn uid(&self) -> u32 {
+            0
+        }
+
+        fn is_in_group(&self, _: u32) -> Option<bool> {
+            Some(true)
+        }
+
+        fn is_capable(&self, _: Capability, _: u32, _: u32) -> bool {
+            true
+        }
+
+        fn means(&self) -> Option<&[FileId]> {
+            Some(&self.0)
+        }
+    }
+
+    for renames in [false, true] {
+        on_volume(256 * MIB, async |rig| {
+            let (owner, asker, dir) = owned_directory(rig).await;
+            let take = async |name: &'static [u8]| {
+                let call = asker.run(async move |fs| {
+                    let caller = &Particular([find(fs, dir, "b").await.unwrap()]);
+                    match renames {
+                        true => {
+                            fs.rename_for([(dir, name), (dir, b"c")], Rename::Replace, caller).await.map(drop)
+                        }
+                        false => fs.remove_for(dir, name, false, caller).await.map(drop),
+                    }
+                });
+                call.await
+            };
+            assert!(matches!(take(b"a").await, Err(Error::OtherFile)));
+            assert_eq!(state(&owner, dir).await, BEFORE);
+            take(b"b").await.unwrap();
+            assert_eq!(state(&owner, dir).await, if renames { "a=a c=b" } else { "a=a" });
+        });
+    }
 }
 
 #[test]
