@@ -8,6 +8,9 @@ License:    Apache-2.0 AND LGPL-2.1-or-later
 
 %global debug_package %{nil}
 %global _build_id_links none
+# Only a gateway loads these, so no other node needs the C library that they were built for.
+%global __requires_exclude_from ^/usr/lib/allmend/
+%global __provides_exclude_from ^/usr/lib/allmend/
 
 %description
 Every node mounts the same volume, and reads and writes the disk itself. A node
@@ -28,6 +31,7 @@ install -Dm644 packaging/modules.conf %{buildroot}/usr/lib/modules-load.d/allmen
 install -Dm644 -t %{buildroot}/usr/share/allmend packaging/alerts.yml packaging/dashboard.json packaging/example.conf
 install -Dm644 -t %{buildroot}/usr/share/allmend/gateway packaging/gateway/*.conf
 install -Dm755 -t %{buildroot}/usr/share/allmend/gateway packaging/gateway/start-ganesha
+install -Dm644 -t %{buildroot}/usr/lib/allmend gateway/*.so
 install -Dm755 -t %{buildroot}/usr/share/allmend packaging/prune-updatedb packaging/keep-trust
 install -Dm644 -t %{buildroot}/usr/share/doc/allmend docs/*.md SECURITY.md LICENSE
 install -Dm644 -t %{buildroot}/usr/share/man/man8 manual/man8/*
@@ -60,6 +64,7 @@ fi
 /usr/lib/systemd/system/allmend-scrub@.*
 /usr/lib/sysctl.d/60-allmend.conf
 /usr/lib/modules-load.d/allmend.conf
+/usr/lib/allmend
 /usr/share/allmend
 %doc /usr/share/doc/allmend
 /usr/share/man/man8/*

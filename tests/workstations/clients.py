@@ -153,10 +153,13 @@ class BareNfs(Client):
             except (ConnectionError, struct.error):
                 time.sleep(0.05)
 
+    def request(self, steps):
+        return self.send(1, words(0, 0, len(steps)) + b"".join(steps))
+
     def compound(self, *steps):
         """Returns the result of the last step. The others must have none."""
         while True:
-            reply = self.send(1, words(0, 0, len(steps)) + b"".join(steps))
+            reply = self.request(steps)
             refusal, status = struct.unpack_from(">II", reply)
             assert not refusal
             if not status:
@@ -292,6 +295,10 @@ class SmbLock:
     GO_ON, PENDING = 0xC0000016, 0x103
 
     def __init__(self, path):
+        self.connect()
+        self.file = self.open(path)
+
+    def connect(self):
         self.line = socket.create_connection(("127.0.0.1", 445)).makefile("rwb")
         self.number = self.tree = self.session = 0
         self.call(self.NEGOTIATE, struct.pack("<HH32xH", 36, 1, 0x202))
@@ -301,7 +308,6 @@ class SmbLock:
             )
         share = r"\\127.0.0.1\farm".encode("utf-16le")
         self.call(self.TREE_CONNECT, struct.pack("<H2xHH", 9, 72, len(share)) + share)
-        self.file = self.open(path)
 
     def open(self, path):
         path = path.replace("/", "\\").encode("utf-16le")

@@ -4,14 +4,14 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use crate::common::{Process, contents, wait_until};
 use crate::exactness::access::{call_as_user, describe, plant};
 use crate::rejoining::rig::{Fault, Rig};
 
-struct Gateway {
+pub(super) struct Gateway {
     server: Process,
     /// How `scenarios.py` reaches it.
     address: String,
@@ -19,7 +19,7 @@ struct Gateway {
     lasting_address: String,
 }
 
-fn rig() -> Rig {
+pub(super) fn rig() -> Rig {
     rig_with(&["--export"])
 }
 
@@ -28,7 +28,26 @@ fn rig_with(options: &[&'static str]) -> Rig {
     fs::write(rig.dir().join("clients.py"), include_str!("clients.py")).unwrap();
     fs::write(rig.dir().join("scenarios.py"), include_str!("scenarios.py")).unwrap();
     fs::write(rig.dir().join("guards.py"), include_str!("guards.py")).unwrap();
+    fs::write(rig.dir().join("publishing.py"), include_str!("publishing.py")).unwrap();
+    fs::write(rig.dir().join("single_requests.py"), include_str!("single_requests.py")).unwrap();
     rig
+}
+
+fn shipped(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../packaging/gateway").join(name)
+}
+
+/// Builds the module of this `server`, and returns its directory.
+fn build_module(rig: &Rig, server: &str) -> String {
+    let out = rig.dir().join("modules").display().to_string();
+    rig.shell(&format!("make -sC '{}' OUT={out} {out}/{server}.so", shipped("modules").display()));
+    out
+}
+
+/// Writes `start`, which is `start-ganesha` as the package has it, with the `modules` of that directory.
+fn write_starter(rig: &Rig, modules: &str) {
+    let script = include_str!("../../packaging/gateway/start-ganesha");
+    configure(&rig.dir().join("start"), script, &[("/usr/lib/allmend", modules)]);
 }
 
 /// Writes the `shipped` configuration to `path`, with some `changes`.
@@ -51,27 +70,33 @@ fn serve(rig: &Rig, prepare: &str, server: &str) -> Process {
 }
 
 impl Gateway {
-    fn ganesha(rig: &Rig, node: usize) -> Self {
+    pub(super) fn ganesha(rig: &Rig, node: usize) -> Self {
         let (path, mount) = (rig.dir().join("ganesha.conf"), rig.node(node).root().display().to_string());
         let changes = [("/mnt/farm", &*mount), ("192.0.2.0/24", "127.0.0.1")];
         configure(&path, include_str!("../../packaging/gateway/ganesha.conf"), &changes);
         let prepare = "mkdir -p /var/lib/nfs/ganesha /run/ganesha /run/rpcbind; rpcbind";
-        let starter = rig.dir().join("start-ganesha");
-        configure(&starter, include_str!("../../packaging/gateway/start-ganesha"), &[]);
+        let starter = shipped("start-ganesha");
         let server =
-            serve(rig, prepare, &format!("sh {} -F -L STDOUT -f {}", starter.display(), path.display()));
+            serve(rig, prepare, &format!("sh '{}' -F -L STDOUT -f {}", starter.display(), path.display()));
         server.wait_for_log("NFS SERVER INITIALIZED");
         Self { server, address: "nfs://127.0.0.1/farm?version=4".into(), lasting_address: "nfs".into() }
     }
 
-    fn samba(rig: &Rig, node: usize) -> Self {
+    pub(super) fn samba(rig: &Rig, node: usize) -> Self {
+        Self::samba_with(rig, node, &[])
+    }
+
+    /// With these further `changes` to its configuration.
+    pub(super) fn samba_with(rig: &Rig, node: usize, changes: &[(&str, &str)]) -> Self {
         let (path, state) = (rig.dir().join("smb.conf"), rig.dir().join("samba").display().to_string());
         let places = ["private dir", "lock directory", "state directory", "cache directory", "pid directory"];
         let places = places.map(|place| format!("{place} = {state}\n")).concat();
         let global =
             format!("[global]\n{places}map to guest = bad user\nguest ok = yes\nguest account = visitor\n");
         let mount = rig.node(node).root().display().to_string();
-        let changes = [("/mnt/farm", &*mount), ("[global]\n", &*global)];
+        let modules = build_module(rig, "samba");
+        let places = [("/mnt/farm", &*mount), ("[global]\n", &*global), ("/usr/lib/allmend", &*modules)];
+        let changes = [&places, changes].concat();
         configure(&path, include_str!("../../packaging/gateway/smb.conf"), &changes);
         let smbd =
             format!("setsid smbd --foreground --no-process-group --debug-stdout -d 2 -s {}", path.display());
@@ -255,8 +280,12 @@ fn guard(rig: &Rig, gateway: &Gateway, name: &str) -> String {
 }
 
 fn guard_command(rig: &Rig, gateway: &Gateway, name: &str) -> Command {
+    script_command(rig, gateway, "guards.py", name)
+}
+
+pub(super) fn script_command(rig: &Rig, gateway: &Gateway, script: &str, name: &str) -> Command {
     let mut command = Command::new("/usr/bin/python3");
-    command.arg("-uB").arg(rig.dir().join("guards.py")).arg(name).arg(rig.dir()).arg(rig.url());
+    command.arg("-uB").arg(rig.dir().join(script)).arg(name).arg(rig.dir()).arg(rig.url());
     command.arg(&gateway.address).env("ALLMEND", env!("CARGO_BIN_EXE_allmend"));
     command
 }
@@ -299,9 +328,7 @@ fn nor_can_he_link_it_beside_itself() {
 
 #[test]
 fn its_owner_can() {
-    allmend_env::known_bug("ganesha-acted-as-root", "its owner was refused", || {
-        expect_guarded(Gateway::ganesha, "links_own")
-    });
+    expect_guarded(Gateway::ganesha, "links_own");
 }
 
 #[test]
@@ -321,9 +348,7 @@ fn an_smb_client_deletes_no_file_but_the_one_that_it_has_open() {
 
 #[test]
 fn he_can_delete_a_file_whose_old_version_he_has_open() {
-    allmend_env::known_bug("samba-deleted-a-newer-file", "the new file has stayed", || {
-        expect_guarded(Gateway::samba, "deletes_new")
-    });
+    expect_guarded(Gateway::samba, "deletes_new");
 }
 
 #[test]
@@ -334,7 +359,7 @@ fn an_smb_client_renames_and_deletes_a_link_but_not_one_that_has_replaced_its_fi
 #[test]
 fn two_nfs_servers_that_start_together_have_different_epochs() {
     let rig = rig();
-    configure(&rig.dir().join("start"), include_str!("../../packaging/gateway/start-ganesha"), &[]);
+    write_starter(&rig, &build_module(&rig, "ganesha"));
     let said =
         rig.shell("cd ..; ln -s /bin/echo ganesha.nfsd; for _ in 1 2; do PATH=$PWD:$PATH sh start -F; done");
     let (first, second) = said.trim().split_once('\n').unwrap();
@@ -354,7 +379,7 @@ fn an_nfs_write_that_was_never_committed_outlives_its_gateway() {
 #[test]
 fn a_ganesha_that_reads_no_acls_is_not_started() {
     let rig = rig();
-    configure(&rig.dir().join("start"), include_str!("../../packaging/gateway/start-ganesha"), &[]);
+    write_starter(&rig, &build_module(&rig, "ganesha"));
     let said = rig.shell(
         r#"cd ..; ln -s /bin/echo ganesha.nfsd; PATH=$PWD:$PATH unshare -m sh -c '
         for it in /usr/lib*/ganesha/libfsalvfs.so /usr/lib/*/ganesha/libfsalvfs.so; do
@@ -364,6 +389,18 @@ fn a_ganesha_that_reads_no_acls_is_not_started() {
     );
     assert!(
         said.contains("ignores POSIX ACLs") && said.contains("status 78") && !said.contains("-E"),
+        "{said}"
+    );
+}
+
+#[test]
+fn ganesha_is_not_started_without_its_module() {
+    let rig = rig();
+    write_starter(&rig, "/nowhere");
+    let said =
+        rig.shell("cd ..; ln -s /bin/echo ganesha.nfsd; PATH=$PWD:$PATH sh start 2>&1 || echo status $?");
+    assert!(
+        said.contains("ganesha.so is missing") && said.contains("status 78") && !said.contains("-E"),
         "{said}"
     );
 }

@@ -87,7 +87,7 @@ def set_id():
     assert not works(client.call, "link", "tool", "mine")
     client.call("truncate", "tool", c_uint64(2))
     assert (tool.read_text(), tool.stat().st_mode & 0o7777) == ("sc", 0o775)
-    assert not works(client.call, "link", "tool", "anybodys")
+    assert not works(Nfs(server + "&uid=1001&gid=1001").call, "link", "tool", "anybodys")
     subprocess.run("install -dm775 -g1000 team; install -d -o1000 home", shell=True, cwd=node, check=True)
     client.call("link", "tool", "team/link")
     client.call("link", make("own", 1000, 1000, 0o600).name, "home/link")
@@ -126,7 +126,7 @@ def links_beside():
 def links_own():
     Nfs(server + AS_ARTIST).save("lock", b"text")
     (node / "lock").chmod(0o600)
-    assert works(Nfs(server + AS_ARTIST).call, "link", "lock", "mine"), "its owner " + "was refused"
+    assert works(Nfs(server + AS_ARTIST).call, "link", "lock", "mine"), "its owner was refused"
 
 
 def saves_each_write():
@@ -235,7 +235,7 @@ def deletes_new():
     client.share.create("scene", DesiredAccess=0x80000000, ShareAccess=7, CreateDisposition=1)
     make("draft", 0, 0, 0o666).rename(node / "scene")
     works(client.unlink, "scene")
-    assert not (node / "scene").exists(), "the new file " + "has stayed"
+    assert not (node / "scene").exists(), "the new file has stayed"
 
 
 def deletes_links():

@@ -2,3 +2,4 @@
 
 mod gateways;
 mod handles;
+mod publishing;

@@ -41,6 +41,10 @@ impl Ids {
         if id == NodeId::ROOT { 0 } else { self.handles.generation(id.0, file) }
     }
 
+    pub fn is_disowned(&self, id: NodeId) -> bool {
+        self.disowned.contains_key(&id)
+    }
+
     pub fn lingers(&self, id: NodeId) -> bool {
         self.lingering.get(&id).is_some_and(|inode| inode.strong_count() > 0)
     }

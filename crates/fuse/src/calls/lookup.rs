@@ -180,13 +180,7 @@ impl Adapter {
         let (mut choice, mut has_met_guess) = (Choice::default(), false);
         loop {
             let heard = self.moves.heard();
-            let mut found = self.find(parent, name, &sender, need, obstacle).await;
-            if self.is_exported() {
-                let present = found.as_ref().ok().map(|it| it.entry);
-                if let Some(entry) = Box::pin(self.link_in_hand(sender.thread(), name, present)).await {
-                    found = Ok(Found { entry, handle: None, doubts: None });
-                }
-            }
+            let found = self.find(parent, name, &sender, need, obstacle).await;
             let found = match found {
                 Err(Errno::IO) => Box::pin(self.find_damaged(parent, name, &sender)).await?,
                 Err(Errno::NOENT) if self.is_exported() => {

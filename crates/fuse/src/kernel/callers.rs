@@ -23,12 +23,6 @@ pub trait Callers {
     /// The process to which `thread` belongs, unless that has gone or is hidden. The look waits for nothing.
     fn program_of(&self, thread: u32) -> Option<Program>;
 
-    /// Whether `thread` has a descriptor of the file numbered `ino`, and none of another that has had the same path.
-    fn holds_without_namesake(&self, thread: u32, ino: u64) -> LocalBoxFuture<'static, bool>;
-
-    /// Whether `thread` may have a descriptor of a file that has lost this `name`, in any directory.
-    fn may_hold_former(&self, thread: u32, name: Vec<u8>) -> LocalBoxFuture<'static, bool>;
-
     /// False if `thread` could have mounted something without being root.
     fn is_in_first_user_namespace(&self, thread: u32) -> bool;
 
@@ -94,9 +88,6 @@ pub trait Callers {
 
     /// The same for an `open_by_handle_at`.
     fn is_opening_handle(&self, thread: u32) -> LocalBoxFuture<'static, bool>;
-
-    /// The same for a `name_to_handle_at` or a `readlinkat`.
-    fn is_examining_link(&self, thread: u32) -> LocalBoxFuture<'static, bool>;
 
     /// Whether `thread`, which is waiting for a reply, is seen to be in a `listxattr`.
     fn is_listing_xattrs(&self, thread: u32) -> LocalBoxFuture<'static, bool>;

@@ -89,11 +89,6 @@ pub fn is_opening_handle(thread: u32) -> bool {
     matches!(registers(thread), Some((libc::SYS_open_by_handle_at, _)))
 }
 
-/// See [`Callers::is_examining_link`](allmend_fuse::Callers::is_examining_link).
-pub fn is_examining_link(thread: u32) -> bool {
-    matches!(registers(thread), Some((libc::SYS_name_to_handle_at | libc::SYS_readlinkat, _)))
-}
-
 /// See [`Callers::is_listing_xattrs`](allmend_fuse::Callers::is_listing_xattrs).
 pub fn is_listing_xattrs(thread: u32) -> bool {
     matches!(registers(thread), Some((libc::SYS_listxattr | libc::SYS_llistxattr | libc::SYS_flistxattr, _)))

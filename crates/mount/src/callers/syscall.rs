@@ -330,27 +330,6 @@ fn copy_from(thread: u32, segments: &[Range<u64>]) -> Option<Vec<u8>> {
     (count == bytes.len() as isize).then_some(bytes)
 }
 
-/// See [`Callers::holds_without_namesake`](allmend_fuse::Callers::holds_without_namesake).
-pub fn holds_without_namesake(thread: u32, ino: u64) -> bool {
-    let mut descriptors = Descriptors::of(thread);
-    let describe = |entry: std::fs::DirEntry| {
-        let path = std::fs::read_link(entry.path()).ok()?;
-        let number = descriptors.field(entry.file_name().to_str()?.parse().ok()?, "ino:")?;
-        Some((number, path.to_string_lossy().trim_end_matches(" (deleted)").to_owned()))
-    };
-    let all = std::fs::read_dir(format!("/proc/{thread}/fd")).into_iter().flatten().flatten();
-    let (its, others): (Vec<_>, Vec<_>) = all.filter_map(describe).partition(|(number, _)| *number == ino);
-    !its.is_empty() && !others.iter().any(|(_, path)| its.iter().any(|(_, own)| own == path))
-}
-
-/// See [`Callers::may_hold_former`](allmend_fuse::Callers::may_hold_former).
-pub fn may_hold_former(thread: u32, name: &[u8]) -> bool {
-    let Ok(all) = std::fs::read_dir(format!("/proc/{thread}/fd")) else { return true };
-    let ending = [b"/", name, b" (deleted)"].concat();
-    let mut paths = all.flatten().filter_map(|entry| std::fs::read_link(entry.path()).ok());
-    paths.any(|path| path.as_os_str().as_encoded_bytes().ends_with(&ending))
-}
-
 /// A caller's descriptors.
 pub(crate) struct Descriptors(u32, HashMap<i32, String>);
 

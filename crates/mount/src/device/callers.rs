@@ -120,11 +120,6 @@ impl Callers for Device {
         look.map(Result::unwrap_or_default).boxed_local()
     }
 
-    fn is_examining_link(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        let look = spawn_blocking(move || purposes::is_examining_link(thread));
-        look.map(Result::unwrap_or_default).boxed_local()
-    }
-
     fn is_listing_xattrs(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
         let look = spawn_blocking(move || purposes::is_listing_xattrs(thread));
         look.map(Result::unwrap_or_default).boxed_local()
@@ -155,18 +150,6 @@ impl Callers for Device {
             Some(is) => std::future::ready(is).boxed_local(),
             None => spawn_blocking(look).map(Result::unwrap_or_default).boxed_local(),
         }
-    }
-
-    fn may_hold_former(&self, thread: u32, name: Vec<u8>) -> LocalBoxFuture<'static, bool> {
-        spawn_blocking(move || syscall::may_hold_former(thread, &name))
-            .map(|it| it.unwrap_or(true))
-            .boxed_local()
-    }
-
-    fn holds_without_namesake(&self, thread: u32, ino: u64) -> LocalBoxFuture<'static, bool> {
-        spawn_blocking(move || syscall::holds_without_namesake(thread, ino))
-            .map(Result::unwrap_or_default)
-            .boxed_local()
     }
 
     fn is_in_first_user_namespace(&self, thread: u32) -> bool {

@@ -31,6 +31,8 @@ pub struct Sender<'a> {
     pub keeps_set_id: Option<bool>,
     /// The directories of which the kernel may mark one dead if the call succeeds.
     pub doomed: Vec<FileId>,
+    /// See [`Caller::means`].
+    pub means: Option<Vec<FileId>>,
     /// Whether it has the turn to move a directory (`turns`).
     pub has_turn: bool,
     /// See [`Adapter::should_withhold`].
@@ -91,6 +93,10 @@ impl Caller for Sender<'_> {
         self.doomed.iter().all(|doomed| Some(*doomed) == victim)
     }
 
+    fn means(&self) -> Option<&[FileId]> {
+        self.means.as_deref()
+    }
+
     fn has_turn(&self) -> bool {
         self.has_turn
     }
@@ -136,6 +142,7 @@ impl Adapter {
             has_loan: self.overlays.has_lent_to(request.header.thread),
             keeps_set_id: None,
             doomed: Vec::new(),
+            means: None,
             has_turn: false,
             withholds_write: false,
         }

@@ -102,14 +102,6 @@ impl Callers for Machine {
         None
     }
 
-    fn holds_without_namesake(&self, _thread: u32, _ino: u64) -> LocalBoxFuture<'static, bool> {
-        Box::pin(async { false })
-    }
-
-    fn may_hold_former(&self, _thread: u32, _name: Vec<u8>) -> LocalBoxFuture<'static, bool> {
-        Box::pin(async { true })
-    }
-
     fn is_in_first_user_namespace(&self, _thread: u32) -> bool {
         true
     }
@@ -178,10 +170,6 @@ impl Callers for Machine {
     }
 
     fn is_opening_handle(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
-        Box::pin(async { false })
-    }
-
-    fn is_examining_link(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
         Box::pin(async { false })
     }
 

@@ -199,14 +199,6 @@ impl Callers for Slow {
         None
     }
 
-    fn holds_without_namesake(&self, _thread: u32, _ino: u64) -> LocalBoxFuture<'static, bool> {
-        Box::pin(async { false })
-    }
-
-    fn may_hold_former(&self, _thread: u32, _name: Vec<u8>) -> LocalBoxFuture<'static, bool> {
-        Box::pin(async { true })
-    }
-
     fn is_in_first_user_namespace(&self, _thread: u32) -> bool {
         true
     }
@@ -273,10 +265,6 @@ impl Callers for Slow {
     }
 
     fn is_opening_handle(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
-        Box::pin(async { false })
-    }
-
-    fn is_examining_link(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
         Box::pin(async { false })
     }
 

@@ -108,9 +108,7 @@ impl Adapter {
             self.cache.hear_backlog().await;
             let guess = self.file_of(id).or_else(|| self.exports.0.borrow().get(&id).copied());
             let attr = self.fs.find_by_node_id(id.0, guess).await.map_err(in_directory)?;
-            let is_gone = self.is_deleted(&attr)
-                && !self.served_listings.has_shown(thread, attr.file)
-                && !self.has_link_in_hand(thread, attr.file);
+            let is_gone = self.is_deleted(&attr) && !self.served_listings.has_shown(thread, attr.file);
             if is_gone || !may_stand_for(id, attr.file) {
                 return Err(GONE);
             }

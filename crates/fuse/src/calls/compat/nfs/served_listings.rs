@@ -108,7 +108,7 @@ impl Adapter {
     }
 
     /// What a lookup would have found just before `file` lost its name.
-    pub(in crate::calls) async fn former_entry(&self, file: FileId) -> Option<Entry> {
+    async fn former_entry(&self, file: FileId) -> Option<Entry> {
         let attr = match self.fs.getattr(file).await {
             Ok(attr) => attr,
             Err(_) => self.fs.last_attr(file).await?,

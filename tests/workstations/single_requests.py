@@ -1,0 +1,91 @@
+"""Clients that send single requests of a test's choosing, where the libraries have no call for them."""
+
+import os
+import struct
+
+from clients import BareNfs, SmbLock, opaque, words
+
+
+class SmbRequests(SmbLock):
+    QUERY_DIRECTORY, QUERY_INFO, SET_INFO = 14, 16, 17
+    READ, CHANGE, DELETE = 0x80000000, 0xC0000000, 0x10000
+
+    def __init__(self):
+        self.connect()
+
+    def begin(self, path, rights=READ | DELETE):
+        """Opens a file. Returns its handle, and the time of writing in the reply."""
+        path = path.replace("/", "\\").encode("utf-16le")
+        reply = self.call(
+            self.CREATE, struct.pack("<H22xI4xII4xHH8x", 57, rights, 7, 1, 120, len(path)) + path
+        )
+        return reply[64:80], nanoseconds(reply, 24)
+
+    def end(self, file):
+        """Closes a file, and returns the time of writing in the reply."""
+        return nanoseconds(self.call(self.CLOSE, struct.pack("<HH4x16s", 24, 1, file)), 24)
+
+    def query(self, file, kind):
+        return self.call(self.QUERY_INFO, struct.pack("<HBBI16x16sx", 41, 1, kind, 4096, file))[8:]
+
+    def entry(self, directory, name):
+        """What a listing says of one name."""
+        file, name = self.begin(directory, self.READ)[0], name.encode("utf-16le")
+        reply = self.call(
+            self.QUERY_DIRECTORY, struct.pack("<HBB4x16sHHI", 33, 1, 0, file, 96, len(name), 4096) + name
+        )
+        self.close(file)
+        return reply[8:]
+
+    def set(self, file, kind, value):
+        self.call(self.SET_INFO, struct.pack("<HBBIH6x16s", 33, 1, kind, len(value), 96, file) + value)
+
+    def delete(self, file):
+        self.set(file, 13, b"\1")
+        self.close(file)
+
+    def move(self, file, path, replaces=False):
+        path = path.replace("/", "\\").encode("utf-16le")
+        self.set(file, 10, struct.pack("<B15xI", replaces, len(path)) + path + bytes(4))
+
+
+def nanoseconds(reply, offset):
+    """A time of SMB's, as `stat` gives it."""
+    return (struct.unpack_from("<Q", reply, offset)[0] - 11_644_473_600 * 10**7) * 100
+
+
+class NfsRequests(BareNfs):
+    """NFS 4.1, with one session and one owner of opens."""
+
+    EXCHANGE_ID, CREATE_SESSION, SEQUENCE, RECLAIM_COMPLETE, GETATTR = 42, 43, 53, 58, 9
+    FOR_READING, FOR_WRITING = 1, 2
+    SIZE_0 = words(1, 16) + opaque(bytes(8))
+    AS_IT_IS, EMPTIED, NEW_AND_EMPTIED = words(0), words(1, 0) + SIZE_0, words(1, 3, 7, 7) + SIZE_0
+
+    def __init__(self, user=0):
+        super().__init__(user)
+        owner = words(self.EXCHANGE_ID) + os.urandom(8) + opaque(os.urandom(16)) + words(0, 0, 0)
+        client = self.alone(owner)[:12]
+        channel = words(0, 1 << 20, 1 << 20, 4096, 16, 1, 0)
+        self.session = self.alone(
+            words(self.CREATE_SESSION) + client + words(0) + channel * 2 + words(0, 1, 0)
+        )[:16]
+        self.client, self.count = client[:8], 0
+        self.compound(words(self.RECLAIM_COMPLETE, 0))
+
+    def alone(self, step):
+        reply = self.send(1, words(0, 1, 1) + step)
+        assert reply[:8] == bytes(8), reply
+        return reply[24:]
+
+    def request(self, steps):
+        self.count += 1
+        sequence = words(self.SEQUENCE) + self.session + words(self.count, 0, 0, 0)
+        reply = self.send(1, words(0, 1, 1 + len(steps)) + sequence + b"".join(steps))
+        return reply[:16] + reply[60:]
+
+    def begin(self, directory, name, rights, how=AS_IT_IS, denied=0):
+        """Opens a name in the directory with that handle, and returns the state."""
+        owner = self.client + opaque(b"owner")
+        step = words(self.OPEN, 0, rights, denied) + owner + how + words(0) + opaque(name.encode())
+        return self.compound(self.at(directory), step)[:16]
