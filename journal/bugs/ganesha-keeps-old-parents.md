@@ -24,6 +24,7 @@ That returns the stored handle if `parent_time` is 0, which it is whenever `expi
 | The upcall `FSAL_UP_INVALIDATE_PARENT` | The VFS back end makes none, and D-Bus has no method for it. |
 | Say `ESTALE` once, so that Ganesha drops the entry | The node is not asked between the move and the `LOOKUPP`. |
 | Give a moved directory a new handle | A client that has the old one still gets the old parent. |
+| [Our module](../decisions/gateway-modules.md) | Ganesha makes none of these calls through the dynamic linker. |
 | Remove the export, or restart Ganesha, at each move | Every client loses its locks for another's `mv` (term 1). |
 
 **The smallest change** lets a setting turn the stored parent off. An `expire_time_parent` of 0 is not enough, since `mdcache_is_parent_valid` counts whole seconds.
