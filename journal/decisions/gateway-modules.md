@@ -26,9 +26,15 @@ They rest on the arguments of eleven functions and on one offset, which no inter
 Ganesha does not start. Samba only logs a module that it cannot load, so the node refuses every removal and rename of an `smbd` that has not said which file it means.
 To keep the old search of `/proc` for that case was rejected: it lost a fifth of the races. To let such calls pass would make a forgotten line lose data.
 
+## Checks
+
+`smbtorture` gave the same verdicts with the module and without, and on a volume and a local disk: 32 of 48 passed in seven `smb2` suites, and 28 of 44 in `smb2.streams` and `vfs.fruit`.
+The tests of SMB were run once against Samba 4.22 from the backports. One failed, since that release deletes a link's target in place of the link, with the module or without.
+**Wrong guess:** that a resource fork's descriptor is that of `._NAME`. It is a pipe, so the first version could not delete an empty fork.
+
 ## Cost
 
-- **Other releases.** Only Ganesha 5 starts, and only with Samba 4.17 can clients delete and rename. To add a release, compare the functions that the module names, and run `workstations::` against it.
+- **Other releases.** Only Ganesha 5 starts, and only with Samba 4.17 and 4.22 can clients delete and rename. To add a release, compare the functions that the module names, and run `workstations::` against it.
 - **An upgrade step** on each gateway. A module works with an older node, which ignores what it says.
 - A directory that has an owner comes to the gateway for each SMB delete or rename. To tell the owner which file is meant would have changed the protocol.
 - An NFS lookup takes one more call of the node, for the handle.

@@ -20,7 +20,6 @@
 #include "descriptors.h"
 #include "rebind.h"
 
-#define RELEASE "4.17."
 #define MEANT_ATTRIBUTE "system.allmend.meant"
 #define STATUS_REVISION_MISMATCH 0xC0000059
 
@@ -28,7 +27,7 @@
 #define TRIES_MAX 8
 
 static uint32_t (*their_close)(void *request, void *file, int kind);
-static uint32_t (*their_rename)(void *share, void *file, void *dir, void *path, const char *name, uint32_t attributes, bool may_replace);
+static uint32_t (*their_rename)(void *share, void *file, void *, void *, const char *, uint32_t, bool may_replace);
 static uint32_t (*their_open)(void *request);
 static int (*descriptor_of)(const void *file);
 
@@ -132,9 +131,14 @@ static int our_unlinkat(int dir, const char *name, int flags)
     return carry_out(&(struct change){.dir = dir, .name = name, .flags = flags});
 }
 
+static int our_renameat2(int dir, const char *name, int new_dir, const char *new_name, unsigned flags)
+{
+    return carry_out(&(struct change){.dir = dir, .name = name, .new_dir = new_dir, .new_name = new_name, .flags = flags});
+}
+
 static int our_renameat(int dir, const char *name, int new_dir, const char *new_name)
 {
-    return carry_out(&(struct change){.dir = dir, .name = name, .new_dir = new_dir, .new_name = new_name});
+    return our_renameat2(dir, name, new_dir, new_name, 0);
 }
 
 // Before it deletes a file, Samba removes its streams from whatever has the name. Says whether `other` is such a stranger.
@@ -170,11 +174,11 @@ static uint32_t our_close(void *request, void *file, int kind)
     return status;
 }
 
-static uint32_t our_rename(void *share, void *file, void *dir, void *path, const char *name, uint32_t attributes, bool may_replace)
+static uint32_t our_rename(void *share, void *file, void *other, void *path, const char *name, uint32_t attributes, bool may_replace)
 {
     struct call outer = current;
     current = (struct call){.file = file, .must_not_replace = !may_replace};
-    uint32_t status = their_rename(share, file, dir, path, name, attributes, may_replace);
+    uint32_t status = their_rename(share, file, other, path, name, attributes, may_replace);
     current = outer;
     return status;
 }
@@ -203,22 +207,28 @@ static struct timespec no_remembered_time(void *share_modes)
     return (struct timespec){.tv_nsec = UTIME_OMIT};
 }
 
+static bool is_release(const char *start)
+{
+    const char *(*release)(void) = dlsym(RTLD_DEFAULT, "samba_version_string");
+    return release && strncmp(release(), start, strlen(start)) == 0;
+}
+
 EXPORTED uint32_t samba_init_module(void *context)
 {
     (void)context;
-    static const struct rebinding calls[] = {
+    bool is_older = is_release("4.17.");
+    const struct rebinding calls[] = {
         {"close_file_smb", our_close, &their_close},
         {"rename_internals_fsp", our_rename, &their_rename},
         {"smbd_smb2_request_process_create", our_open, &their_open},
         {"get_share_mode_write_time", no_remembered_time, NULL},
         {"unlinkat", our_unlinkat, NULL},
-        {"renameat", our_renameat, NULL},
+        is_older ? (struct rebinding){"renameat", our_renameat, NULL} : (struct rebinding){"renameat2", our_renameat2, NULL},
         {"fremovexattr", our_fremovexattr, NULL},
         {"removexattr", our_removexattr, NULL},
     };
-    const char *(*release)(void) = dlsym(RTLD_DEFAULT, "samba_version_string");
     descriptor_of = dlsym(RTLD_DEFAULT, "fsp_get_pathref_fd");
-    bool is_known = release && strncmp(release(), RELEASE, strlen(RELEASE)) == 0 && descriptor_of;
+    bool is_known = (is_older || is_release("4.22.")) && descriptor_of;
     bool is_bound = is_known && rebind(dlsym(RTLD_DEFAULT, "sys_fstat"), &(struct rebinding){"fstat", our_fstat, NULL}, 1)
         && rebind(dlsym(RTLD_DEFAULT, "close_file_smb"), calls, sizeof calls / sizeof *calls);
     return is_bound ? 0 : STATUS_REVISION_MISMATCH;
