@@ -12,7 +12,7 @@ use std::time::Duration;
 use crate::callers::dialects::{self, FOREIGN};
 use crate::callers::kept::Kept;
 use crate::callers::submissions::{self, Operation, Submission, Submissions};
-use crate::looks::{self, Look, listing, numbers_in, read, target_of};
+use crate::looks::{self, Look, numbers_in, read, target_of};
 use allmend_fuse::{Buffer, MappedPart};
 
 use crate::mountpoint::Connection;
