@@ -205,7 +205,9 @@ impl Allocator {
         let is_recent =
             |slot| totals.borrow().get(&slot).is_some_and(|(_, at)| at.elapsed() < NEWER_THAN_DISK);
         let is_heard = |node: &NodeId| is_settled(node) || asks == Asks::Members && is_recent(node.slot);
-        if read_in_view.get() != Some(view.number) || !members().all(|node| is_heard(&node)) {
+        // A growth adds slots within a view.
+        let lacks_slots = totals.borrow().len() < self.superblock.slots.into();
+        if read_in_view.get() != Some(view.number) || lacks_slots || !members().all(|node| is_heard(&node)) {
             let heads = self.read_ledger_heads().await?;
             read_in_view.set(heads.iter().all(|(_, head)| head.is_some()).then_some(view.number));
             let heard = FxHashSet::from_iter(members().filter(is_heard).map(|node| node.slot));
