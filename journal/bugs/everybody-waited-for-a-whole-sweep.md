@@ -12,6 +12,9 @@ After two deaths with 57,000 unlinked open files each, a survivor's `rename` wai
 - A call waits for deleted files for as long as they take. A file whose note cannot be filed stops counting as one that is about to be freed.
 - Adopted orphans have room of their own until they have been looked at.
 
+**A wrong guess.** The stall was thought to be the 5 s alone, but its script still failed. A removal now waits for the disk, and its own hold on the file passed for a use, which the sweep believed for up to 4 s.
+So a deleted file counts as about to be freed again once the kernel of the node that lists it has forgotten it. After a close on another node it can still count for those 4 s, as the manual says.
+
 **The exception.** A call can hold a page that the kernel needs before it gives a file back, and that file may be the one to be freed. So a call still gets `EDQUOT` if nothing was freed for 5 s, the disk was there, and a recall on its own node was stuck for as long.
 
 **Left as it was.** A round still looks at every orphan of a node, so on a full volume a writer waits for many small ones. A call that makes the trash give way waits until the expired files are wholly freed, since more would otherwise go for the same want.

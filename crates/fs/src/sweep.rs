@@ -61,6 +61,11 @@ impl Fs {
         if self.journal.never_home(file.block()) && !self.may_be_known_elsewhere(file) {
             self.orphans.end_grace(file);
         }
+        // The sweep may have found it in use, if only by a removal that was slow to return. A quota must not go by that.
+        let fields = self.inodes.borrow().get(&file).map(|inode| inode.fields());
+        if let Some(fields) = fields.filter(|fields| fields.links == 0 && self.ledger.borrow().lists(file)) {
+            self.quotas.expect_freeing(file, &fields);
+        }
     }
 
     /// Trims the file, unlists it or deletes it, as far as one transaction goes.

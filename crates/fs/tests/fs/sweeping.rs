@@ -79,6 +79,24 @@ fn a_quota_waits_for_a_deleted_file_however_long_that_takes() {
 }
 
 #[test]
+fn a_quota_does_not_go_by_a_use_of_a_deleted_file_that_has_ended() {
+    on_volume(256 * MIB, async |rig| {
+        let node = rig.mount().await;
+        let top = limited(&node, "job", bytes(8 * MIB)).await;
+        let work = node.run(async move |fs| {
+            let old = put(fs, top, "old", &noise(1, 6 * MIB)).await.unwrap();
+            let (handle, _) = fs.open(old).await.unwrap();
+            fs.unlink(top, b"old").await.unwrap();
+            sleep(8 * SECOND).await;
+            drop(handle);
+            fs.note_forgotten(old);
+            put(fs, top, "new", &noise(2, 6 * MIB)).await.unwrap();
+        });
+        work.await;
+    });
+}
+
+#[test]
 fn a_writer_on_a_full_volume_goes_on_once_its_part_of_a_large_file_is_free() {
     on_volume(256 * MIB, async |rig| {
         let (remover, writer) = (rig.mount().await, rig.mount().await);
