@@ -30,6 +30,7 @@ To keep the old search of `/proc` for that case was rejected: it lost a fifth of
 
 `smbtorture` gave the same verdicts with the module and without, and on a volume and a local disk: 32 of 48 passed in seven `smb2` suites, and 28 of 44 in `smb2.streams` and `vfs.fruit`.
 The tests of SMB were run once against Samba 4.22 from the backports. One failed, since that release deletes a link's target in place of the link, with the module or without.
+Linux 6.12's own clients, in a guest, saved, renamed, locked, linked and deleted. Its SMB client read a replaced file's old version while it had that open, before the modules as after. It seems to use its open handle again.
 **Wrong guess:** that a resource fork's descriptor is that of `._NAME`. It is a pipe, so the first version could not delete an empty fork.
 
 ## Cost
