@@ -30,6 +30,7 @@ mod unanswered;
 mod unmap;
 mod usage;
 mod waiters;
+mod wishes;
 
 use std::cell::RefCell;
 use std::ops::Deref;

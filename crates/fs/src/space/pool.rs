@@ -242,6 +242,8 @@ pub(crate) struct Reservation {
     /// What was asked for when the pool last could not give it.
     refused_blocks: Cell<u64>,
     extras: Cell<Extras>,
+    /// What [`Reservation::wish_for`] has asked for in vain. `None` once the call has given up its wishes.
+    pub(super) wished_blocks: Cell<Option<u64>>,
 }
 
 /// Whether a call uses space for something that it could do without.
@@ -260,6 +262,7 @@ impl Reservation {
             blocks: Cell::new(0),
             refused_blocks: Cell::new(0),
             extras: Cell::new(Extras::None),
+            wished_blocks: Cell::new(Some(0)),
         }
     }
 

@@ -42,6 +42,10 @@ impl Allocator {
         loop {
             let losses = self.refusals.losses.get();
             match attempt(&space).await {
+                Err(Error::NoSpace) if space.has_open_wish() => {
+                    Box::pin(self.grant_or_deny(&space)).await?;
+                    continue;
+                }
                 Err(Error::NoSpace) if space.refused_blocks() > 0 => {}
                 Err(Error::Crowded(lack)) => {
                     space = Reservation::empty(&self.pool);
