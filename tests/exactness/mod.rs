@@ -9,6 +9,7 @@ mod appends;
 mod attributes;
 mod busy;
 mod closing;
+mod confirming;
 mod copies;
 mod copying;
 mod crashes;

@@ -1,7 +1,7 @@
 //! A change that its node has begun and not answered is made once, whatever other nodes have done since.
 
-use super::rig::{Fault, Job, Rig};
-use crate::common::{Farm, Setup, wait_until};
+use super::rig::{AFTER_OVERWRITE_IN_PLACE, Fault, Job, Rig};
+use crate::common::{Farm, Setup, options_for_cut_writes, wait_until};
 
 const BEFORE_COMMIT: &str = "journal.commit.before_write hold";
 const AFTER_COMMIT: &str = "journal.commit.after_write hold";
@@ -100,6 +100,24 @@ fn so_is_an_append_that_comes_in_pieces() {
     rig.finish();
 }
 
+/// Its first piece writes it all. Without a record of that, as where `/proc` counts no writes, the last one needs a receipt.
+#[test]
+fn so_is_the_end_of_a_write_that_is_one_page_too_long_for_a_request() {
+    let rig = Rig::new(&options_for_cut_writes());
+    let data = "data = memoryview(mmap.mmap(-1, 2 << 20))[9:][:1 << 20]; data[:] = b'j' * len(data)";
+    let rival = "head -c 1048576 /dev/zero | tr '\\0' r 1<> 1/cache";
+    for record in ["", "\nfuse.write.record_ahead skip"] {
+        for (flags, rival, byte) in [("os.O_APPEND", "", "j"), ("0", rival, "r")] {
+            rig.shell(": > 1/cache");
+            let open = format!("{data}; fd = os.open('cache', os.O_WRONLY | {flags})");
+            let step = format!("fuse.write.before_reply hold 1{record}");
+            interrupt(&rig, (&open, "os.write(fd, data)"), &step, rival).expect(&["call: 1048576"]);
+            assert!(rig.get("cache") == byte.repeat(1 << 20), "with {flags}{record}");
+        }
+    }
+    rig.finish();
+}
+
 #[test]
 fn a_change_of_a_file_comes_before_another_nodes_if_it_had_landed_and_otherwise_after() {
     // What the file holds if nobody else writes, and if the call comes before and after one who does.
@@ -139,14 +157,25 @@ fn nor_is_an_allocation_made_again_after_a_truncate() {
 }
 
 #[test]
-fn an_overwrite_fails_only_if_it_had_shown_and_has_been_written_over() {
+fn an_overwrite_shows_only_with_its_commit() {
+    let rig = Rig::new(&[]);
+    rig.shell("seq 2000 > 1/table");
+    let script = ("fd = os.open('table', os.O_WRONLY)", "os.pwrite(fd, b'job', 0)");
+    let rival = "seq 2000 | cmp - 1/table && printf rival 1<> 1/table";
+    interrupt(&rig, script, "fs.write_back.before_map hold", rival).expect(&["call: 3"]);
+    assert!(rig.get("table").starts_with("jobal"));
+    rig.finish();
+}
+
+#[test]
+fn one_in_place_fails_only_if_it_had_shown_and_has_been_written_over() {
     let rig = Rig::new(&[]);
     for (rival, outcome, start) in
         [("printf end >> 1/table", "call: 3", "BAD"), ("printf new 1<> 1/table", "call: EIO", "new")]
     {
         rig.shell("seq 2000 > 1/table");
         let script = ("fd = os.open('table', os.O_WRONLY)", "os.pwrite(fd, b'BAD', 0)");
-        interrupt(&rig, script, "fs.write_back.before_map hold", rival).expect(&[outcome]);
+        interrupt(&rig, script, AFTER_OVERWRITE_IN_PLACE, rival).expect(&[outcome]);
         assert!(rig.get("table").starts_with(start));
     }
     let line = rig.node(0).wait_for_log("may or may not have made");

@@ -488,7 +488,7 @@ fn a_script_fails_whose_step_has_ignored_a_gap_in_its_output() {
 subprocess.run(['sh', '-c', 'echo 1; echo 2; true'], stdout=frame, stderr=subprocess.DEVNULL, check=True)
 ending(child(lambda: attempt('next', lambda: put('done'))))",
     );
-    rig.set_failpoints("fs.write_back.before_map hold");
+    rig.set_failpoints(super::rig::AFTER_OVERWRITE_IN_PLACE);
     script.go("half");
     rig.node(0).wait_for_failpoint("fs.write_back.before_map");
     rig.replace_node(Fault::Kill, || rig.put("frame", "new"));

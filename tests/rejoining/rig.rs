@@ -41,6 +41,9 @@ os.setpgid(0, 0); os.chdir(ROOT)
 /// Keeps every write from the disk.
 pub const NO_COMMITS: &str = "fs.write_back.before_data hold\njournal.commit.before_write hold";
 
+/// Holds an overwrite whose bytes have reached the disk. It has put them in place, as on a full volume.
+pub const AFTER_OVERWRITE_IN_PLACE: &str = "fs.write_back.before_map hold\nfs.write.move skip";
+
 /// How node 0 ends.
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {

@@ -153,23 +153,23 @@ impl Fs {
                 _ => self.exclusive_access(file).await?,
             };
             let old = locked.permissions(self).await?;
-            let change = match intent::inherited() {
-                None => change.as_allowed(&old, caller)?,
-                // The file has got its size, in a transaction of its own.
-                Some(Outcome::Written { .. }) => SetAttr { size: None, ..change.as_allowed(&old, caller)? },
-                Some(Outcome::Files(_)) => {
-                    // The other nodes may have yet to hear of it.
-                    let to_tell_of_owner = self.to_tell_of_new_owner(&locked, change).await?;
-                    let may_lose_sticky_bit = change.permissions.is_some();
-                    return Ok((
-                        self.attr(&locked),
-                        Growth::default(),
-                        Vec::new(),
-                        to_tell_of_owner,
-                        may_lose_sticky_bit,
-                    ));
+            if let Some(outcome) = intent::inherited() {
+                if let Outcome::Written { .. } = outcome {
+                    // The file has got its size in a transaction of its own, and the next would have seen to this.
+                    Box::pin(self.drop_privileges(&locked, caller, space)).await?;
                 }
-            };
+                // The other nodes may have yet to hear of it.
+                let to_tell_of_owner = self.to_tell_of_new_owner(&locked, change).await?;
+                let may_lose_sticky_bit = change.permissions.is_some();
+                return Ok((
+                    self.attr(&locked),
+                    Growth::default(),
+                    Vec::new(),
+                    to_tell_of_owner,
+                    may_lose_sticky_bit,
+                ));
+            }
+            let change = change.as_allowed(&old, caller)?;
             if change.size.is_some() && !change.is_through_handle && locked.may_be_running() {
                 Box::pin(self.expect_not_running(&locked)).await?;
             }

@@ -52,6 +52,13 @@ impl Fs {
         Some(Commit(last)).filter(|it| !self.is_committed(*it)).map(Unconfirmed::Changes)
     }
 
+    /// Whether a crash would take nothing of `file`, nor of any path that has led to it.
+    pub fn is_confirmed_with_names(&self, file: FileId) -> bool {
+        // A node that rejoins lets no walk pass a name that is not durable. See `needed_to_show`.
+        self.unconfirmed(file).is_none()
+            && (self.orphans.spared.rejoins.get() || self.journal.is_durable(self.last_new_path.get()))
+    }
+
     /// Every transaction so far, unless they are all durable.
     pub fn open_commit(&self) -> Option<Commit> {
         Some(Commit(self.journal.last())).filter(|it| !self.is_committed(*it))

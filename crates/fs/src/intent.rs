@@ -10,13 +10,13 @@
 //! With a receipt the call only gives its answer, whatever has become of its files since. Without one it starts afresh.
 //! Its other transactions, such as a prepared link or a step of a preallocation, show nothing or may be repeated.
 //!
-//! Only bytes that are overwritten in place can show before their commit. See [`Overwrite`].
+//! So that this holds for overwrites too, they get new blocks (`data/out_of_place.rs`). See [`Overwrite`] for where it cannot.
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::{Rc, Weak};
 
-use allmend_env::reached;
+use allmend_env::{Bug, planted, reached};
 use allmend_format::inode;
 use allmend_journal::{Journal, Ticket};
 use serde::{Deserialize, Serialize};
@@ -50,7 +50,8 @@ pub(crate) enum Note {
     Overwriting(Overwrite),
 }
 
-/// Bytes of a file that a write may have changed in place, though its commit has not landed.
+/// Bytes of a file that a write may have changed, though its last transaction has not landed. It has found no space for new
+/// blocks, or has so many extents that it takes several transactions.
 ///
 /// Another node may have read them and written over them since, and then the write must not be made again. So it is only
 /// finished if nobody has changed the contents, or if those bytes are as it would leave them.
@@ -61,6 +62,26 @@ pub(crate) struct Overwrite {
     pub stretches: Vec<Range<u64>>,
     /// The file as its last transaction had left it.
     pub contents: Contents,
+    /// The commit without which none of those bytes has changed, unless some are written in place.
+    first_commit: Option<Ticket>,
+}
+
+impl Overwrite {
+    /// Takes in an `earlier` part of the same call.
+    fn absorb(&mut self, earlier: Self) {
+        self.first_commit = self.first_commit.and(earlier.first_commit);
+        self.stretches.extend(earlier.stretches);
+    }
+
+    fn join_stretches(&mut self) {
+        self.stretches.sort_unstable_by_key(|it| it.start);
+        let joins_all = self.stretches.len() > STRETCHES_MAX;
+        self.stretches.dedup_by(|next, last| {
+            let joins = joins_all || next.start <= last.end;
+            last.end = if joins { last.end.max(next.end) } else { last.end };
+            joins
+        });
+    }
 }
 
 /// Tells one state of a file's contents from all others. A crash can make a version come twice, but not with one time.
@@ -116,52 +137,65 @@ impl Intent {
     }
 }
 
-/// The outcome that a call has once a transaction is durable.
+/// What a call has done once a transaction is durable.
 #[derive(Clone)]
-pub(crate) struct Due(Weak<Intent>, Outcome);
+pub(crate) struct Due {
+    intent: Weak<Intent>,
+    outcome: Outcome,
+    /// Set if it has then come only so far.
+    part: Option<Box<Overwrite>>,
+}
 
 impl Due {
     /// `None` unless the running call keeps notes.
     pub fn of_this_call(outcome: Outcome) -> Option<Self> {
-        Some(Self(Rc::downgrade(&interrupt::intent()?), outcome))
+        Some(Self { intent: Rc::downgrade(&interrupt::intent()?), outcome, part: None })
     }
 
     /// Whether its call has yet to be answered.
     pub fn is_awaited(&self) -> bool {
-        self.0.strong_count() > 0
+        self.intent.strong_count() > 0
+    }
+
+    /// For a step that changes only these `stretches` of a file with such `contents`. `None` if they are none of its write's.
+    pub fn in_part(&self, contents: Contents, stretches: &[Range<u64>]) -> Option<Self> {
+        let Outcome::Written { start, end } = self.outcome else { return None };
+        let own = stretches.iter().map(|it| it.start.max(start)..it.end.min(end));
+        let stretches = Vec::from_iter(own.filter(|it| !it.is_empty()));
+        (!stretches.is_empty()).then(|| Self {
+            part: Some(Box::new(Overwrite { start, stretches, contents, first_commit: None })),
+            ..self.clone()
+        })
     }
 
     /// Notes that the next transaction of `journal`, which must follow in this turn, is that one.
     pub fn note_commit(&self, journal: &Journal) {
-        let (Some(intent), ticket) = (self.0.upgrade(), journal.ticket()) else { return };
+        let (Some(intent), ticket) = (self.intent.upgrade(), journal.ticket()) else { return };
+        if self.part.is_some() {
+            return self.note_part(Some(ticket));
+        }
         intent.change(|notes| {
             let is_sure = |note: &Note| matches!(note, Note::Committing(it, _) if journal.has_landed(*it));
             notes.drain(..notes.iter().rposition(is_sure).unwrap_or(0));
             notes.retain(|note| !matches!(note, Note::Committing(it, _) if *it == ticket));
-            notes.push(Note::Committing(ticket, self.1));
+            notes.push(Note::Committing(ticket, self.outcome));
         });
     }
 
-    /// Notes that these `stretches` of a file are about to change in place, as far as they are its write's.
-    pub fn note_overwrite(&self, contents: Contents, stretches: &[Range<u64>]) {
-        let (Some(intent), Outcome::Written { start, end }) = (self.0.upgrade(), self.1) else { return };
-        let own = stretches.iter().map(|it| it.start.max(start)..it.end.min(end));
-        let mut stretches = Vec::from_iter(own.filter(|it| !it.is_empty()));
-        if stretches.is_empty() {
-            return;
-        }
+    /// Notes that its part is about to be written in place.
+    pub fn note_in_place(&self) {
+        self.note_part(None);
+    }
+
+    fn note_part(&self, first_commit: Option<Ticket>) {
+        let (Some(intent), Some(part)) = (self.intent.upgrade(), self.part.clone()) else { return };
+        let mut part = Overwrite { first_commit, ..*part };
         intent.change(|notes| {
             if let Some(Note::Overwriting(last)) = notes.pop_if(|it| matches!(it, Note::Overwriting(_))) {
-                stretches.extend(last.stretches);
+                part.absorb(last);
             }
-            stretches.sort_unstable_by_key(|it| it.start);
-            let joins_all = stretches.len() > STRETCHES_MAX;
-            stretches.dedup_by(|next, last| {
-                let joins = joins_all || next.start <= last.end;
-                last.end = if joins { last.end.max(next.end) } else { last.end };
-                joins
-            });
-            notes.push(Note::Overwriting(Overwrite { start, stretches, contents }));
+            part.join_stretches();
+            notes.push(Note::Overwriting(part));
         });
     }
 }
@@ -203,11 +237,17 @@ impl Fs {
                 Note::Made(made) => outcome = Some(made),
                 Note::Committing(ticket, due) => outcome = self.has_landed(ticket).await?.then_some(due),
                 Note::Asked(call) => {
+                    reached("a successor looked for an owner's receipt");
                     self.outlast(call.asker).await?;
-                    outcome = self.inherited_receipt(call).await?.map(Outcome::Files);
+                    let receipt = self.inherited_receipt(call).await?;
+                    outcome = receipt.filter(|_| !planted(Bug::OwnersReceiptMissed)).map(Outcome::Files);
                 }
                 Note::AskedBlindly => return Err(Error::InDoubt),
-                Note::Overwriting(overwrite) => unfinished = Some(overwrite),
+                Note::Overwriting(Overwrite { first_commit: Some(ticket), .. })
+                    if !self.has_landed(ticket).await? => {}
+                Note::Overwriting(overwrite) => {
+                    unfinished = Some(Overwrite { first_commit: None, ..overwrite })
+                }
             }
             if outcome.is_some() {
                 break;
@@ -226,8 +266,25 @@ impl Fs {
         Ok(())
     }
 
+    /// Whether an earlier node has made the running call's change, so that nothing may refuse it any more.
+    pub fn has_receipt(&self) -> bool {
+        inherited().is_some()
+    }
+
+    /// The bytes that an earlier node has written for the running call.
+    pub fn written_by_earlier_node(&self) -> Option<Range<u64>> {
+        if let Outcome::Written { start, end } = inherited()? { Some(start..end) } else { None }
+    }
+
+    /// Notes that the running call needs no transaction, since an earlier one has written its `bytes`. Unless that is durable,
+    /// the caller must end with this node.
+    pub fn note_written_already(&self, Range { start, end }: Range<u64>) {
+        note(Some(Note::Made(Outcome::Written { start, end })));
+    }
+
     async fn has_landed(&self, ticket: Ticket) -> Result<bool> {
         self.outlast(ticket.writer()).await?;
-        allmend_journal::look_up(&self.disk, &self.superblock, ticket).await?.ok_or(Error::InDoubt)
+        let has_landed = allmend_journal::look_up(&self.disk, &self.superblock, ticket).await?;
+        Ok(has_landed.ok_or(Error::InDoubt)? || planted(Bug::ReceiptWithoutCommit))
     }
 }

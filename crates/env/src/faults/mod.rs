@@ -142,6 +142,12 @@ bugs! {
     TimeoutOutlastsLease = "timeout-outlasts-lease",
     /// Hold nothing open for a call on its second try.
     SecondEstale = "second-estale",
+    /// Take a change for made whose commit has not landed.
+    ReceiptWithoutCommit = "receipt-without-commit",
+    /// Take a change for not made that a directory's owner has made.
+    OwnersReceiptMissed = "owners-receipt-missed",
+    /// Overwrite in place for a call that a successor may have to finish.
+    OverwriteShowsEarly = "overwrite-shows-early",
 }
 
 impl Bug {
@@ -150,7 +156,7 @@ impl Bug {
         matches!(self, Self::SnapshotOverwritten | Self::SnapshotMissesBuffers | Self::PruneIgnoresBirth)
     }
 
-    /// Whether it is planted in the FUSE adapter, where only a system call can meet it.
+    /// Whether only a system call can meet it: in the FUSE adapter, or in what that asks for at a takeover.
     pub fn is_in_adapter(self) -> bool {
         self >= Self::OneInodeForTwoNames
     }

@@ -59,6 +59,7 @@ impl Fs {
                 modified: now(),
                 overwrites_to: 0,
                 dues: Vec::new(),
+                moving: Default::default(),
                 blocks: 0,
                 new_blocks: 0,
             })

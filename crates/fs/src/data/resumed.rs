@@ -1,30 +1,43 @@
-//! A write whose node ended while it was changing bytes in place (see [`Overwrite`]).
+//! A write whose node ended when a part of it may have shown (see [`Overwrite`]).
+
+use std::ops::Range;
 
 use allmend_format::item::Mapping;
 
-use super::BLOCK;
-use crate::inode::Exclusive;
+use super::{BLOCK, blocks_of};
+use crate::inode::{Exclusive, Piece};
 use crate::intent::{Contents, Due, Overwrite};
 use crate::{Error, Fs, Result};
 
+/// The bytes within the size that `mappings` hold.
+fn stored_in(locked: &Exclusive, mappings: impl IntoIterator<Item = Mapping>) -> Vec<Range<u64>> {
+    let size = locked.fields().size.get();
+    mappings.into_iter().map(|it| it.index * BLOCK..size.min(it.end() * BLOCK)).collect()
+}
+
+/// What the writes of `dues` have come to with a transaction that adds these `mappings`, and is not their last.
+pub(super) fn shown_in_part(locked: &Exclusive, dues: &[Due], mappings: Vec<Mapping>) -> Vec<Due> {
+    let (contents, stretches) = (Contents::of(&locked.fields()), stored_in(locked, mappings));
+    dues.iter().filter_map(|due| due.in_part(contents, &stretches)).collect()
+}
+
 impl Fs {
-    /// The result must end just before the writes of `dues` can show in these `mappings`, if their commit is yet to come. It waits
-    /// only for the commit that their data waits for.
+    /// The result must end just before those `pieces` are sent that stay in place, and change bytes before `overwrites_to`. It
+    /// waits only for the commit that their data waits for.
     pub(super) fn note_overwrites(
         &self,
         locked: &Exclusive,
         dues: &[Due],
-        mappings: Vec<Mapping>,
+        pieces: &[Piece],
+        overwrites_to: u64,
     ) -> impl Future<Output = ()> + use<> {
-        let fields = locked.fields();
-        let stored = |it: Mapping| it.index * BLOCK..fields.size.get().min(it.end() * BLOCK);
-        let stretches = Vec::from_iter(mappings.into_iter().filter(|_| !dues.is_empty()).map(stored));
-        let dues = if stretches.is_empty() { Vec::new() } else { dues.to_vec() };
-        let (journal, first, contents) =
-            (self.journal.clone(), locked.shortened.get(), Contents::of(&fields));
+        let in_place = pieces.iter().map(|it| it.mapping).filter(|it| it.written && !dues.is_empty());
+        let changed = in_place.filter_map(|it| it.clip(0, blocks_of(0..overwrites_to).end));
+        let dues = shown_in_part(locked, dues, changed.collect());
+        let (journal, first) = (self.journal.clone(), locked.shortened.get());
         async move {
             if !dues.is_empty() && journal.durable(first.unwrap_or_default()).await.is_ok() {
-                dues.iter().for_each(|due| due.note_overwrite(contents, &stretches));
+                dues.iter().for_each(Due::note_in_place);
             }
         }
     }

@@ -11,7 +11,7 @@ use allmend_journal::{Cover, Promise};
 use bytes::Bytes;
 
 use super::write_back::Order;
-use super::{BLOCK, blocks_of, joined};
+use super::{BLOCK, Moving, blocks_of, joined};
 use crate::durability::Withheld;
 use crate::inode::tree::Tree;
 use crate::inode::txn::Edit;
@@ -29,7 +29,7 @@ const STREAM_BLOCKS_MAX: u64 = 8 * 1024;
 const NODE_BLOCKS_MAX: u64 = 16 * 1024;
 
 /// How many one-block mappings it takes, at the least, to split a leaf that has just been split.
-const MAPPINGS_PER_SPLIT: u64 = 32;
+pub(super) const MAPPINGS_PER_SPLIT: u64 = 32;
 
 impl Fs {
     /// Writes `data`, as one, and returns the offset that it went to. Every node sees it from
@@ -154,7 +154,7 @@ impl Fs {
     }
 
     /// Takes from a file what it loses when `caller` changes its contents: its set-ID bits and its capabilities.
-    pub(super) async fn drop_privileges(
+    pub(crate) async fn drop_privileges(
         &self,
         locked: &Exclusive,
         caller: &dyn Caller,
@@ -284,7 +284,20 @@ impl Fs {
             false => self.quotas.charge(label, Amount::of_blocks(new_blocks))?,
         };
         let mut cover = Cover::Needless;
-        let own_blocks = new_blocks + moved_blocks + tree_blocks;
+        let mut own_blocks = new_blocks + moved_blocks + tree_blocks;
+        let moving = match self.plan_move(locked, &tree, offset..end).await? {
+            (moving, blocks @ 1..) if space.wish_for(own_blocks + kept_blocks + blocks)? => {
+                own_blocks += blocks;
+                moving
+            }
+            _ => Moving::default(),
+        };
+        let moves = !moving.is_empty();
+        let in_place = async || {
+            allmend_env::reached("a thin disk had no room to move an overwrite");
+            space.give_up_wishes();
+            Box::pin(self.stage(locked, offset, data, space, is_stored)).await
+        };
         if own_blocks + kept_blocks > 0 {
             self.expect_room_on_disk()?;
             space.ensure(own_blocks + kept_blocks)?;
@@ -296,6 +309,10 @@ impl Fs {
         let (promise, is_covered) = match cover {
             Cover::Promised(promise) => (Some(promise), true),
             Cover::Needless => (None, true),
+            Cover::Refused if moves => {
+                drop((charge, pledge));
+                return in_place().await;
+            }
             Cover::Refused => return Err(Error::Disk(allmend_device::Error::NoSpace)),
             Cover::TooMuch if has_buffer => {
                 drop((charge, pledge));
@@ -307,13 +324,20 @@ impl Fs {
         self.put_in_buffer(locked, offset, data, merged).await?;
         self.change_buffer(locked, |buffer| {
             buffer.new_blocks += new_blocks;
+            buffer.moving.join(moving);
             buffer.charge.absorb(charge);
             space.transfer(own_blocks, &buffer.space);
             pledge.back_with(kept_blocks, space);
             buffer.pledge.join(pledge);
             buffer.promise = buffer.promise.take().into_iter().chain(promise).reduce(Promise::join);
         });
-        if is_covered { Ok(()) } else { Box::pin(self.write_uncovered(locked)).await }
+        if is_covered {
+            return Ok(());
+        }
+        match Box::pin(self.write_uncovered(locked)).await {
+            Err(Error::Disk(allmend_device::Error::NoSpace)) if moves => in_place().await,
+            written => written,
+        }
     }
 
     /// Writes back a buffer that holds only a write which has not returned. So a failure is that call's, and no loss.

@@ -1,7 +1,7 @@
 //! A stream's blocks start for the disk while its calls return.
 //!
 //! Such an *early* write decides nothing. New blocks are claimed and not mapped, so a crash leaves them free, and blocks that
-//! were set aside stay unwritten. Blocks that the file has are overwritten in place, only sooner than a write-back would.
+//! were set aside stay unwritten. Blocks that stay in place are overwritten, only sooner than a write-back would.
 //! The bytes stay in the buffer until they have landed, and the write-back sends again whatever has failed. After that the buffer
 //! says where reads find them, so a stream keeps using the same few MiB of memory.
 //!
@@ -69,7 +69,6 @@ impl Fs {
         self.lift_sums(locked, &changed).await?;
         let mut buffer = locked.buffer.borrow_mut();
         let buffer = buffer.as_mut().expect("the file has stayed locked");
-        let noted = self.note_overwrites(locked, &buffer.dues, changed.iter().map(|it| it.0).collect());
         let before = buffer.early.last().filter(|early| early.end.0 == blocks.start);
         let mut goal = before.map(|early| early.end.1).or(stored_goal);
 
@@ -82,7 +81,9 @@ impl Fs {
             goal = claim(extent_end - blocks.start, goal).map(|trial| trial.extent().start);
         }
         let mut pieces = Vec::new();
-        place(self, (&buffer.space, &buffer.pledge), blocks.start, data, mapped, goal, &mut pieces)?;
+        let means = (&buffer.space, &buffer.pledge, &buffer.moving);
+        place(self, means, blocks.start, data, mapped, goal, &mut pieces)?;
+        let noted = self.note_overwrites(locked, &buffer.dues, &pieces, overwrites_to);
         let new_bytes = pieces.iter().filter(|it| !it.mapping.written).map(|it| it.data.len() as u64).sum();
         let promise = buffer.promise.as_mut().map(|promise| promise.split_off(new_bytes));
         let send = self.store.write_behind(locked, writes_of(locked, &buffer.pledge, &pieces));

@@ -15,6 +15,7 @@ use allmend_journal::Promise;
 use bytes::Bytes;
 
 use super::{Early, Pledge};
+use crate::data::Moving;
 use crate::intent::Due;
 use crate::quota::Charge;
 use crate::space::{Claim, Reservation};
@@ -98,6 +99,8 @@ pub(crate) struct Buffer {
     pub overwrites_to: u64,
     /// The writes in it that a successor may have to answer.
     pub dues: Vec<Due>,
+    /// The blocks that those have overwritten, and that get new places.
+    pub moving: Moving,
     /// How many blocks it holds.
     pub blocks: u64,
     /// How many of them have no place on the disk yet.

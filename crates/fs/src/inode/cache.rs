@@ -1,11 +1,12 @@
 //! The table of the inodes whose locks are on this node.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::Deref;
 use std::rc::{Rc, Weak};
 
 use allmend_env::{Bug, planted};
 use allmend_format::FileId;
+use allmend_journal::Lsn;
 use allmend_locks::{Guard, Mode};
 use futures::future::LocalBoxFuture;
 use rustc_hash::FxHashMap;
@@ -30,6 +31,8 @@ pub struct InodeCache {
     pub(crate) unanswered: Unanswered,
     pub(super) fetches: Rc<Fetches>,
     pub(crate) history: Rc<History>,
+    /// The last transaction that has given a name to a directory or a symbolic link, and so a path to files that it did not change.
+    pub(crate) last_new_path: Cell<Lsn>,
 }
 
 /// What the cache needs of the names and handles that lead to its files. Their owner owns the cache too.
@@ -64,6 +67,7 @@ impl InodeCache {
             kernel: RefCell::default(),
             unanswered: Unanswered::default(),
             fetches: Rc::default(),
+            last_new_path: Cell::default(),
         }
     }
 

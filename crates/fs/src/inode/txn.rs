@@ -51,6 +51,8 @@ pub(crate) struct Edit<'a> {
     pub remover: Option<u32>,
     /// The keys of the directory entries that it changes.
     pub entry_keys: Vec<u64>,
+    /// Whether one of those now leads on to other files.
+    pub makes_path: bool,
     pub is_owed: bool,
     /// The calls whose changes it makes.
     pub dues: Vec<Due>,
@@ -108,6 +110,7 @@ impl<'a> Edit<'a> {
             fate: Fate::Unchanged,
             remover: None,
             entry_keys: Vec::new(),
+            makes_path: false,
             is_owed: false,
             dues: Vec::new(),
             precedes_data: false,
@@ -359,6 +362,9 @@ impl InodeCache {
         let file = edit.file();
         let mut ledger = self.ledger.borrow_mut();
         edit.enter_in(&mut ledger);
+        if edit.makes_path {
+            self.last_new_path.set(lsn);
+        }
         let buried = edit.buried();
         let Tree { root, changed, .. } = edit.tree;
         let (old, new) =

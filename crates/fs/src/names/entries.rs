@@ -70,6 +70,8 @@ impl Edit<'_> {
             None => self.remove(key).await?,
         }
         self.entry_keys.push(key);
+        self.makes_path |=
+            target.is_some_and(|it| matches!(it.kind, FileKind::Directory | FileKind::Symlink));
         let change = |counts: fn(Target) -> bool| {
             i32::from(target.is_some_and(counts)) - i32::from(old.is_some_and(counts))
         };

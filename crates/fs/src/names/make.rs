@@ -20,6 +20,10 @@ use crate::{
 /// The most names that a file can be given. Each that a node's kernel knows adds to the cost of every call on the file.
 pub const LINKS_MAX: u32 = 1 << 18;
 
+/// How often a create may find its name taken, and then gone. So many races are never lost in a row, but a damaged entry
+/// can stand for a file that has been freed.
+pub const CREATE_TRIES_MAX: usize = 1000;
+
 impl Fs {
     /// Makes a file of any kind as `name` in `dir`.
     #[allmend_env::boxed]
@@ -36,6 +40,9 @@ impl Fs {
         new: NewFile<'_>,
         caller: &dyn Caller,
     ) -> Result<Entry> {
+        if let Some(made) = intent::inherited_files() {
+            return Box::pin(self.entry_again(made.moved)).await;
+        }
         self.make_then(dir, name, new, caller, |entry, _| entry).await
     }
 
@@ -61,7 +68,10 @@ impl Fs {
         if_exists: IfExists,
         caller: &dyn Caller,
     ) -> Result<(Entry, Handle)> {
-        loop {
+        if let Some(made) = intent::inherited_files() {
+            return Box::pin(self.create_again(dir, made.moved, new, if_exists, caller)).await;
+        }
+        for _ in 0..CREATE_TRIES_MAX {
             let made = self.make_then(dir, name, new, caller, |entry, file| (entry, self.handle(file))).await;
             self.note_new_name(dir, NewName::Created, matches!(made, Err(Error::Exists)));
             // The name may have been presumed absent, and a new file is paid for before the owner is asked.
@@ -78,6 +88,7 @@ impl Fs {
                 return Ok(opened);
             }
         }
+        Err(Error::InDoubt)
     }
 
     /// Gives `file` another name.
@@ -99,7 +110,7 @@ impl Fs {
         if file == dir {
             return Err(Error::NotPermitted);
         } else if intent::inherited_files().is_some() {
-            return Box::pin(self.answer_again(file, |entry, _| entry)).await;
+            return Box::pin(self.entry_again(file)).await;
         }
         loop {
             match self.link_within_quota(file, dir, name, caller).await {
@@ -202,8 +213,6 @@ impl Fs {
         check_name(name)?;
         if new.target.len() >= BLOCK_BYTES {
             return Err(Error::NameTooLong);
-        } else if let Some(made) = intent::inherited_files() {
-            return Box::pin(self.answer_again(made.moved, answer)).await;
         }
         let make = async |provisional: &Provisional<'_>, space: &Reservation| {
             let mut tries = 0;
@@ -246,13 +255,6 @@ impl Fs {
         let (entry, child) = self.with_space(attempt).await?;
         self.note_made(dir, name, &child);
         Ok(answer(Entry { attr: Some(self.attr(&child)), ..entry }, &child))
-    }
-
-    /// For a call by which an earlier node has given `file` a name, or has truncated it in place of creating it.
-    async fn answer_again<T>(&self, file: FileId, answer: impl Fn(Entry, &Shared) -> T) -> Result<T> {
-        let locked = self.exclusive(file).await?;
-        let (kind, attr) = (locked.kind(), Some(self.attr(&locked)));
-        Ok(answer(Entry { file, kind, attr, valid_until: allmend_env::Instant::ZERO }, &locked))
     }
 
     pub(super) async fn expect_vacant(&self, dir: &Shared, name: &[u8]) -> Result<()> {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::inode::Exclusive;
 use crate::peers::{Channel, Question};
-use crate::{Fs, Lock, Result, intent};
+use crate::{Fs, Lock, Result};
 
 const RENAMED: Question<FileRename, bool> = Question::new(Channel::FileRenamed).since(13);
 
@@ -29,11 +29,6 @@ impl Fs {
         Ok(asker.is_some() && self.is_open(file.id)
             || self.is_in_trust(file.id)
             || self.locks.pinners(file.guard()).await?.into_iter().any(|node| Some(node) != asker))
-    }
-
-    /// Whether the present call may have renamed an open file without the [`Turn`](crate::Turn), since an earlier node has begun it.
-    pub fn may_have_skipped_turn(&self) -> bool {
-        intent::inherited().is_some()
     }
 
     /// Tells the other nodes of `rename`. The caller must hold no lock. False if one that may have a file open was silent.

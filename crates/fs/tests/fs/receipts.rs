@@ -2,11 +2,14 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
-use allmend_env::Task;
 use allmend_env::sim::Fault;
+use allmend_env::{Task, sleep};
 use allmend_format::record::Ends;
-use allmend_fs::{Allocate, Error, FileId, Fs, Intent, Interrupt, Result, SetAttr, WriteAt};
+use allmend_fs::{
+    Allocate, Error, FileId, FileKind, Fs, IfExists, Intent, Interrupt, NewFile, Result, SetAttr, WriteAt,
+};
 
 use crate::rig::*;
 
@@ -57,7 +60,7 @@ async fn write(fs: &Fs, file: FileId, at: WriteAt, data: &[u8]) -> Result<()> {
 async fn file_with(rig: &Rig, contents: Vec<u8>) -> (Node, Node, FileId) {
     let (victim, other) = (rig.mount().await, rig.mount().await);
     let file = victim.run(async move |fs| put(fs, fs.root(), "file", &contents).await.unwrap()).await;
-    allmend_env::sleep(std::time::Duration::from_secs(10)).await;
+    sleep(Duration::from_secs(10)).await;
     (victim, other, file)
 }
 
@@ -93,7 +96,7 @@ fn also_if_one_successor_after_another_dies_in_it() {
             for step in [BEFORE_COMMIT, last, "fs.flush.before_commit"] {
                 let successor = rig.mount().await;
                 other.run(async move |fs| write(fs, file, WriteAt::End, b"x").await.unwrap()).await;
-                allmend_env::sleep(std::time::Duration::from_secs(10)).await;
+                sleep(Duration::from_secs(10)).await;
                 call.die_at(rig, &successor, step, append).await;
             }
             call.make(&rig.mount().await, append).await.unwrap();
@@ -157,20 +160,31 @@ fn a_truncate_or_a_hole_that_was_made_does_not_undo_a_later_write() {
     }
 }
 
-#[test]
-fn an_overwrite_that_may_have_shown_is_finished_unless_that_would_undo_a_later_one() {
-    const SENT: &str = "fs.write_back.before_map";
-    // The step, where another node then writes, and what the file holds in the end. Its own place is 0.
-    let cases = [
-        (BEFORE_COMMIT, Some(0), Ok("ours")),
-        ("fs.write_back.before_data", None, Ok("ours")),
-        (SENT, None, Ok("ours")),
-        (SENT, Some(100), Ok("ourslate")),
-        (SENT, Some(0), Err("late")),
-    ];
-    for (step, place, expected) in cases {
+/// Has `node` leave no room to move an overwrite, if the volume is to be full.
+async fn fill_if(is_full: bool, node: &Node) {
+    if is_full {
+        let fill = async |fs: &Fs| {
+            let ballast = create(fs, fs.root(), "ballast").await.unwrap();
+            let mut end = 0;
+            for step in [MIB, 4096] {
+                while fs.allocate(&ballast, Allocate::Reserve { keep_size: false }, end, step).await.is_ok() {
+                    end += step;
+                }
+            }
+        };
+        node.run(fill).await;
+    }
+    sleep(Duration::from_secs(10)).await;
+}
+
+const SENT: &str = "fs.write_back.before_map";
+
+/// Each case is a step, where another node then writes, and what the file holds in the end. The overwrite's own place is 0.
+fn overwrite_at(is_full: bool, cases: &[(&'static str, Option<u64>, Result<&str, &str>)]) {
+    for &(step, place, expected) in cases {
         on_volume(256 * MIB, async |rig| {
             let ((victim, other, file), call) = (file_with(rig, vec![b'.'; 8192]).await, Call::default());
+            fill_if(is_full, &other).await;
             let overwrite = async move |fs: &Fs| write(fs, file, WriteAt::Offset(0), b"ours").await;
             call.die_at(rig, &victim, step, overwrite).await;
             if let Some(place) = place {
@@ -181,6 +195,103 @@ fn an_overwrite_that_may_have_shown_is_finished_unless_that_would_undo_a_later_o
             let (outcome, found) = (call.make(&rig.mount().await, overwrite).await, text(&other, file).await);
             assert!(matches!(outcome, Ok(()) | Err(Error::InDoubt)), "{outcome:?}");
             assert_eq!(outcome.map(|()| &*found).or(Err(&*found)), expected, "{step}, {place:?}");
+        });
+    }
+}
+
+#[test]
+fn an_overwrite_whose_commit_has_not_landed_comes_after_another_nodes() {
+    overwrite_at(
+        false,
+        &[(SENT, None, Ok("ours")), (SENT, Some(100), Ok("ourslate")), (SENT, Some(0), Ok("ours"))],
+    );
+}
+
+#[test]
+fn on_a_full_volume_one_that_may_have_shown_is_finished_unless_that_would_undo_a_later_one() {
+    let cases = [
+        (BEFORE_COMMIT, Some(0), Ok("ours")),
+        ("fs.write_back.before_data", None, Ok("ours")),
+        (SENT, None, Ok("ours")),
+        (SENT, Some(100), Ok("ourslate")),
+        (SENT, Some(0), Err("late")),
+    ];
+    overwrite_at(true, &cases);
+}
+
+/// The overwrite is of a block that has been written, and of one that has only been set aside.
+fn read_amid_an_overwrite(is_full: bool) {
+    on_volume(256 * MIB, async |rig| {
+        let (victim, other, file) = file_with(rig, vec![b'.'; 4096]).await;
+        let extend = async move |fs: &Fs| {
+            let (handle, _) = fs.open(file).await?;
+            fs.allocate(&handle, Allocate::Reserve { keep_size: false }, 0, 8192).await
+        };
+        victim.run(extend).await.unwrap();
+        fill_if(is_full, &other).await;
+        let (call, overwrite) =
+            (Call::default(), async move |fs: &Fs| write(fs, file, WriteAt::Offset(0), &[b'n'; 8192]).await);
+        call.die_at(rig, &victim, SENT, overwrite).await;
+        let seen = text(&other, file).await.len();
+        call.make(&rig.mount().await, overwrite).await.unwrap();
+        assert_eq!(text(&other, file).await.len(), 8192);
+        assert_eq!(seen, 0, "a write that succeeds was seen torn");
+    });
+}
+
+#[test]
+fn nobody_sees_a_part_of_an_overwrite_that_a_successor_finishes() {
+    read_amid_an_overwrite(false);
+}
+
+#[test]
+fn nor_on_a_full_volume() {
+    allmend_env::known_bug("a-finished-write-was-seen-torn", "seen torn", || read_amid_an_overwrite(true));
+}
+
+#[test]
+fn overwrites_that_move_take_no_more_space_than_there_is() {
+    on_volume(256 * MIB, async |rig| {
+        let (node, other, file) = file_with(rig, vec![0; 8 * MIB as usize]).await;
+        let mut expected = vec![0; 8 * MIB as usize];
+        // They write several times the volume's size, and cut the file into many extents.
+        for round in 0..3000 {
+            let length = [1, 4096, 70_000, MIB][round % 4];
+            let (offset, data) =
+                (allmend_env::random() % (8 * MIB - length), vec![round as u8; length as usize]);
+            expected[offset as usize..][..data.len()].copy_from_slice(&data);
+            let overwrite = async move |fs: &Fs| write(fs, file, WriteAt::Offset(offset), &data).await;
+            Call::default().make(&node, overwrite).await.unwrap();
+        }
+        assert!(other.run(async move |fs| contents(fs, file).await).await == expected);
+        let reached = allmend_env::sim::reached_counts();
+        assert!(!reached.contains_key("a call did without the space that it had wished for"), "{reached:?}");
+    });
+}
+
+#[test]
+fn a_new_file_that_others_have_filled_and_freed_is_not_read_as_empty() {
+    for (bytes, is_answered) in [(&b""[..], true), (b"theirs", false)] {
+        on_volume(256 * MIB, async |rig| {
+            let ((victim, other, _), call) = (file_with(rig, Vec::new()).await, Call::default());
+            let claim = async |fs: &Fs| {
+                let new = NewFile::of(FileKind::Regular, 0o644);
+                let (_, handle) = fs.create(fs.root(), b"claim", new, IfExists::Fail).await?;
+                fs.flush(&handle).await
+            };
+            call.die_at(rig, &victim, AFTER_COMMIT, claim).await;
+            let consume = async move |fs: &Fs| {
+                let file = find(fs, fs.root(), "claim").await.unwrap();
+                write(fs, file, WriteAt::End, bytes).await.and(fs.unlink(fs.root(), b"claim").await).unwrap();
+            };
+            other.run(consume).await;
+            sleep(Duration::from_secs(70)).await;
+            let outcome = call.make(&rig.mount().await, claim).await;
+            assert!(
+                if is_answered { outcome.is_ok() } else { matches!(outcome, Err(Error::InDoubt)) },
+                "{outcome:?}"
+            );
+            assert_eq!(other.run(async |fs| find(fs, fs.root(), "claim").await).await, None);
         });
     }
 }

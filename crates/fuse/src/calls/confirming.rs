@@ -59,27 +59,31 @@ impl Adapter {
             && inode.size.lowering.has_one_write()
     }
 
-    /// Must follow every change that no close will confirm.
-    pub(super) async fn confirm_change(&self) {
-        if self.succession.get().is_some() || self.confirms_everything() {
-            failpoint("fuse.confirm.begin").await;
-            // It fails only if the node has stopped, and then no success is let out.
-            _ = Box::pin(self.fs.commit_all()).await;
-            failpoint("fuse.confirm.end").await;
+    /// Must follow every change that no close will confirm, with all the `files` whose `ctime` it has changed.
+    pub(super) async fn confirm_change(&self, files: impl IntoIterator<Item = FileId>) {
+        if self.succession.get().is_none() && !self.confirms_everything() {
+            return self.confirm_for_others(files).await;
+        }
+        failpoint("fuse.confirm.begin").await;
+        // It fails only if the node has stopped, and then no success is let out.
+        _ = Box::pin(self.fs.commit_all()).await;
+        failpoint("fuse.confirm.end").await;
+        self.confirm_for_others(files).await;
+    }
+
+    /// Confirms those of `files` that another node has open, since an `fsync` there would have to cover the change.
+    async fn confirm_for_others(&self, files: impl IntoIterator<Item = FileId>) {
+        for file in files.into_iter().filter(|file| self.fs.unconfirmed(*file).is_some()) {
+            // It fails only if the file has gone or the node has stopped.
+            _ = self.fs.confirm_if_open_elsewhere(file).await;
         }
     }
 
-    /// The same for a change to `file` itself, which an `fsync` on another node would have to cover.
-    pub(super) async fn confirm_change_of(&self, file: FileId) {
-        self.confirm_change().await;
-        // It fails only if the file has gone or the node has stopped.
-        _ = Box::pin(self.fs.confirm_if_open_elsewhere(file)).await;
-    }
-
-    /// The same for a file that is made by an `open` with these `flags`.
-    pub(super) async fn confirm_creation(&self, flags: u32) {
-        if rights_for(flags) & WRITE == 0 || self.is_exported() || self.confirms_everything() {
-            self.confirm_change().await;
+    /// [`Adapter::confirm_change`], for a `file` that an `open` with these `flags` has made, or has found and perhaps emptied.
+    pub(super) async fn confirm_creation(&self, file: FileId, flags: u32) {
+        match rights_for(flags) & WRITE == 0 || self.is_exported() || self.confirms_everything() {
+            true => self.confirm_change([file]).await,
+            false => self.confirm_for_others([file]).await,
         }
     }
 

@@ -72,7 +72,7 @@ impl Adapter {
         let is_set =
             self.fs.set_flags_for(inode.file.id, flags, &self.sender(request)).await.map_err(errno)?;
         self.cache.expire_attributes(&inode.file).await;
-        self.confirm_change_of(inode.file.id).await;
+        self.confirm_change([inode.file.id]).await;
         Ok(is_set)
     }
 }

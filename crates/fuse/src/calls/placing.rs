@@ -3,6 +3,7 @@
 //! An append goes to the true end of the file, whatever offset the kernel has worked out for it. A call that comes in several
 //! requests is kept whole (`cache/pieces.rs`).
 
+use std::ops::Range;
 use std::rc::Rc;
 
 use allmend_env::{Bug, planted, spawn, timeout};
@@ -68,6 +69,9 @@ impl Adapter {
     ) -> Result<bool, Errno> {
         let (writing, kernel, offset) =
             (Writing { inode, open, write, sender }, &self.cache.kernel, write.offset);
+        if let Some(bytes) = self.fs.written_by_earlier_node() {
+            return Box::pin(self.put_again(&writing, bytes)).await;
+        }
         if let Some(append) = inode.file.pages().pieces.continued_by(inode.id, write)
             && Box::pin(self.put_later_piece(&writing, &append)).await?
         {
@@ -162,7 +166,18 @@ impl Adapter {
         }
     }
 
-    /// The same for a write that is known to be no append.
+    /// For a request that has a receipt for these `bytes`. If they are more than its own, its call has been written ahead.
+    async fn put_again(&self, writing: &Writing<'_>, bytes: Range<u64>) -> Result<bool, Errno> {
+        let at = WriteAt::Offset(bytes.start);
+        if bytes.end - bytes.start == writing.write.data.len() as u64 {
+            return self.write_at(writing, at, Part::First(0)).await;
+        }
+        let call = self.cache.kernel.write_call(writing.write.clone(), false).await;
+        writing.open.last_call.set(call.serial);
+        self.write_at(writing, at, Part::Whole(&call.whole.ok_or(Errno::IO)?)).await
+    }
+
+    /// [`Adapter::put`], for a write that is known to be no append.
     pub(super) async fn put_at_its_offset(
         &self,
         inode: &Inode,
@@ -209,6 +224,7 @@ impl Adapter {
             () => append.has_ended(kernel).await,
         };
         if ended == Ended::No {
+            self.fs.note_written_already(append.end()..append.end() + write.data.len() as u64);
             pieces.advance(append, write);
             return Ok(true);
         }

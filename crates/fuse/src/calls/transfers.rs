@@ -335,7 +335,7 @@ impl Adapter {
         if must_confirm {
             self.fs.sync_own(&open.handle).await.map_err(errno)?;
         }
-        self.confirm_change_of(file.id).await;
+        self.confirm_change([file.id]).await;
         failpoint("fuse.allocate.before_reply").await;
         self.size_in_kernel(inode).await?;
         self.cache.extended_by(inode, if keep_size { 0 } else { end }, request.header.thread);

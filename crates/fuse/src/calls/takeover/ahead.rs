@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use allmend_env::is_skipped;
 use rustix::io::Errno;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -42,8 +43,8 @@ impl WrittenAhead {
 impl Adapter {
     /// Records that the last call through `open` has been written, with these `offsets`. False if that cannot be done.
     pub(in crate::calls) fn record_written_ahead(&self, open: &OpenFile, offsets: Range<u64>) -> bool {
-        let Some((succession, (thread, writes_before))) = self.succession.get().zip(open.last_call.get())
-        else {
+        let serial = open.last_call.get().filter(|_| !is_skipped("fuse.write.record_ahead"));
+        let Some((succession, (thread, writes_before))) = self.succession.get().zip(serial) else {
             return false;
         };
         let (inode, mut all) = (open.inode().id.0, WrittenAhead::all(&succession.tables));
@@ -67,6 +68,9 @@ impl Adapter {
         open: &OpenFile,
         write: &Write,
     ) -> Result<bool, Errno> {
+        // Its first piece has no receipt, so what was written ahead has died with that node.
+        let begins = |it: &WrittenAhead| (it.thread, it.start) == (write.thread.into(), write.offset);
+        open.written_ahead.update(|ahead| ahead.filter(|it| !begins(it)));
         let fits = |it: &WrittenAhead| {
             it.thread == u64::from(write.thread) && (it.start + 1..it.end).contains(&write.offset)
         };

@@ -8,12 +8,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{sleep, spawn};
+use allmend_fs::FileId;
 use futures::future::join_all;
 use rustc_hash::FxHashSet;
 use zerocopy::IntoBytes;
 
 use super::{RESENT, Succession};
-use crate::cache::inodes::Inode;
+use crate::cache::inodes::{Inode, Name};
 use crate::calls::Adapter;
 use crate::calls::dentries::following::Cause;
 use crate::calls::dentries::moves::can_move;
@@ -76,6 +77,22 @@ impl Adapter {
         let mut renamed = unanswered_renames(&succession.tables);
         renamed.push([rename.header.unique & !RESENT, inode.id.0]);
         succession.tables.write_note(Note::Renamed, renamed.as_bytes());
+    }
+
+    /// The directories that the kernel has under the `target` of a `rename`, if an earlier process has given that name to the
+    /// source in the tables. The rename itself may have died with it.
+    pub(in crate::calls) fn replaced_on_record(
+        &self,
+        rename: &Request,
+        target: &Name,
+    ) -> Option<Vec<FileId>> {
+        let is_its = |[unique, _]: &[u64; 2]| *unique == rename.header.unique & !RESENT;
+        let noted = unanswered_renames(&self.succession.get()?.tables).into_iter().filter(is_its);
+        let mut noted = noted.map(|[_, inode]| NodeId(inode));
+        let source = noted
+            .next()
+            .filter(|it| self.cache.inodes.borrow().called(target).is_some_and(|now| now.id == *it))?;
+        Some(noted.filter(|it| *it != source).filter_map(|it| self.file_of(it)).collect())
     }
 
     /// For a `rename` that an earlier process had begun. It may have reached the tables, and has not reached the kernel.
