@@ -13,8 +13,8 @@
 //! Comments name the kernel function that each part stands for. `tests/real_kernel` runs the same programs
 //! here and on a real mount, and compares the requests and the results.
 //!
-//! Left out are symbolic links, extended attributes, the contents of ACLs, set-ID bits, advisory locks,
-//! signals that do not kill, `READDIRPLUS` and the write-back cache.
+//! Left out are the following of symbolic links, the contents of ACLs, set-ID bits, advisory locks,
+//! signals that do not kill, `READDIRPLUS` and the write-back cache. Some other calls are only `sketches`.
 
 mod attributes;
 mod dcache;
@@ -31,6 +31,7 @@ mod process;
 mod read;
 mod readdir;
 mod signals;
+mod sketches;
 mod wait;
 mod walk;
 pub mod wire;

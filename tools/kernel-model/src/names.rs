@@ -21,13 +21,18 @@ use crate::wire::{EntryOut, Opcode, Rename2In, terminated};
 impl Process {
     /// `mkdir`.
     pub async fn mkdir(&self, path: Path<'_>, mode: u32) -> Result<()> {
+        self.make(path, Opcode::Mkdir, [[mode, 0].as_bytes(), &[]]).await
+    }
+
+    /// Makes a file by a request that has these arguments `around` its name.
+    pub(crate) async fn make(&self, path: Path<'_>, opcode: Opcode, around: [&[u8]; 2]) -> Result<()> {
         with_one_late_retry(async |again| {
             let place = self.find_parent(path, Intent::first(again)).await?;
             let _exclusive = place.directory.lock.write().await;
             let negative = self.lookup_new(&place, Intent::first(again)).await?;
             let made = async {
                 self.may_create(&place.directory).await?;
-                self.create_entry(&place, &negative, Opcode::Mkdir, [mode, 0].as_bytes()).await
+                self.create_entry(&place, &negative, opcode, around).await
             };
             Ok(made.await)
         })
@@ -60,7 +65,7 @@ impl Process {
         if inode.attr().nlink == 0 {
             return Err(Errno::NOENT);
         }
-        self.create_entry(place, negative, Opcode::Link, inode.nodeid.as_bytes()).await?;
+        self.create_entry(place, negative, Opcode::Link, [inode.nodeid.as_bytes(), &[]]).await?;
         if !self.kernel.since(Release(5, 16)) {
             inode.bump_version();
             inode.update(|cached| cached.attr.nlink += 1);
@@ -81,11 +86,12 @@ impl Process {
         place: &Place<'_>,
         negative: &Rc<Dentry>,
         opcode: Opcode,
-        head: &[u8],
+        [head, tail]: [&[u8]; 2],
     ) -> Result<()> {
         let (kernel, epoch) = (&self.kernel, self.kernel.dcache.epoch.get());
-        let entry =
-            self.ask::<EntryOut>(opcode, place.directory.nodeid, &[head, &terminated(place.name)]).await;
+        let entry = self
+            .ask::<EntryOut>(opcode, place.directory.nodeid, &[head, &terminated(place.name), tail])
+            .await;
         let entry = entry.inspect_err(|errno| self.contradict_if(*errno == Errno::EXIST, negative))?;
         let inode = kernel.iget(&entry, None).await?;
         kernel.dcache.unhash(negative);

@@ -26,6 +26,7 @@ opcodes! {
     Link = 13, Open = 14, Read = 15, Write = 16, Release = 18, Fsync = 20, Getxattr = 22, Flush = 25,
     Init = 26, Opendir = 27, Readdir = 28, Releasedir = 29, Fsyncdir = 30, Access = 34, Create = 35,
     Interrupt = 36, BatchForget = 42, Fallocate = 43, Rename2 = 45, Lseek = 46,
+    Symlink = 6, Mknod = 8, Setxattr = 21, Removexattr = 24, Ioctl = 39, CopyFileRange = 47,
 }
 
 /// The flags of `INIT` that change what the model does.

@@ -35,5 +35,5 @@ mod watch;
 mod wear;
 
 pub use campaign::Campaign;
-pub use rejoining::run_rejoining;
+pub use rejoining::{run_rejoining, steps};
 pub use run::{Kills, Options, Run, run};

@@ -8,6 +8,7 @@
 
 mod jobs;
 mod scribes;
+pub mod steps;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -62,9 +63,46 @@ struct Seat {
     barred: Rc<RefCell<BTreeSet<u32>>>,
     is_served: Cell<bool>,
     is_upgraded: Cell<bool>,
+    /// Keeps the next node from starting.
+    is_held: Cell<bool>,
+    began_to_serve: Notify,
     told_to_hand_over: Notify,
     /// How often a node has begun to serve after one that had not handed over.
     rejoins: Cell<u32>,
+}
+
+/// A disk, and the machines that keep it mounted.
+struct Hall {
+    disk_host: Host,
+    disk: SimDisk,
+    seats: Vec<Rc<Seat>>,
+    supervisors: Vec<env::Task<()>>,
+}
+
+impl Hall {
+    async fn open(nodes: usize, confirm_within_ms: &[u64]) -> Self {
+        let disk_host = Host::new("disk", Ipv4Addr::new(10, 0, 1, 1).into());
+        let disk = SimDisk::with_controllers(disk_host, 1 << 30, 1);
+        let plan = Plan { slots: Some(2 * nodes as u16), journal_bytes: Some(4 << 20) };
+        allmend_fs::mkfs(&connect(&disk).await.expect("it is up"), plan, false).await.expect("it is blank");
+        let seats = Vec::from_iter((0..nodes).map(|index| Seat::new(index, confirm_within_ms)));
+        let supervisors = seats.iter().map(|seat| env::spawn(seat.clone().supervise(disk.clone()))).collect();
+        Self { disk_host, disk, seats, supervisors }
+    }
+
+    /// Has the nodes leave, and checks the volume.
+    async fn close(&self) {
+        self.supervisors.iter().for_each(env::Task::abort);
+        for seat in &self.seats {
+            seat.told_to_hand_over.notify_one();
+            while seat.host.is_running() {
+                sleep(Duration::from_millis(10)).await;
+            }
+        }
+        let disk = connect(&self.disk).await.expect("it is up");
+        let report = allmend_fsck::check(&disk, Default::default()).await;
+        assert!(report.as_ref().is_ok_and(|it| it.is_clean()), "fsck: {:?}", report.map(|it| it.to_string()));
+    }
 }
 
 /// Runs one seed, and panics if a promise is broken. Returns how many jobs have succeeded, and how many have failed.
@@ -73,31 +111,18 @@ struct Seat {
 pub fn run_rejoining(seed: u64, confirm_within_ms: &[u64]) -> [u32; 2] {
     Sim::new(seed).block_on(async {
         sim::set_time_limit(Duration::from_secs(300));
-        let disk_host = Host::new("disk", Ipv4Addr::new(10, 0, 1, 1).into());
-        let disk = SimDisk::with_controllers(disk_host, 1 << 30, 1);
-        let plan = Plan { slots: Some(2 * NODES as u16), journal_bytes: Some(4 << 20) };
-        allmend_fs::mkfs(&connect(&disk).await.expect("it is up"), plan, false).await.expect("it is blank");
-        let seats = Vec::from_iter((0..NODES).map(|index| Seat::new(index, confirm_within_ms)));
-        let supervisors =
-            Vec::from_iter(seats.iter().map(|seat| env::spawn(seat.clone().supervise(disk.clone()))));
+        let hall = Hall::open(NODES, confirm_within_ms).await;
+        let (seats, disk_host) = (&hall.seats, hall.disk_host);
         let shop = jobs::Shop::open(seats[0].clone()).await;
         let busy = [1].into_iter().chain(NODES - VICTIMS..NODES).flat_map(|index| [index; 3]);
         let jobs = Vec::from_iter(busy.map(|index| shop.keep_running_jobs(seats[index].clone())));
-        let scribes = scribes::Scribes::start(&seats).await;
+        let scribes = scribes::Scribes::start(seats).await;
         let others = Vec::from_iter(seats.iter().map(|seat| seat.host));
         join_all(seats[NODES - VICTIMS..].iter().map(|seat| seat.keep_striking(&others, disk_host))).await;
         shop.close();
         join_all(jobs).await;
         scribes.stop_and_check().await;
-        supervisors.iter().for_each(env::Task::abort);
-        for seat in &seats {
-            seat.told_to_hand_over.notify_one();
-            while seat.host.is_running() {
-                sleep(Duration::from_millis(10)).await;
-            }
-        }
-        let report = allmend_fsck::check(&connect(&disk).await.expect("it is up"), Default::default()).await;
-        assert!(report.as_ref().is_ok_and(|it| it.is_clean()), "fsck: {:?}", report.map(|it| it.to_string()));
+        hall.close().await;
         shop.outcomes()
     })
 }
@@ -136,6 +161,8 @@ impl Seat {
             barred,
             is_served,
             is_upgraded,
+            is_held: Cell::new(false),
+            began_to_serve: Notify::new(),
             told_to_hand_over,
             rejoins,
         })
@@ -153,6 +180,9 @@ impl Seat {
             }
             self.is_served.set(false);
             sleep(dice::up_to_ms(&[1, 50, 1000])).await;
+            while self.is_held.get() {
+                sleep(Duration::from_millis(20)).await;
+            }
         }
     }
 
@@ -191,6 +221,7 @@ impl Seat {
             self.rejoins.update(|count| count + u32::from(!self.is_upgraded.take()));
             adapter.begin_serving();
             self.is_served.set(true);
+            self.began_to_serve.notify_waiters();
             self.told_to_hand_over.notified().await;
             while adapter.hand_over().await.is_err() {
                 reached("a hand-over was called off");
