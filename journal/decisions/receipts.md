@@ -37,10 +37,10 @@ It has no model in spin. The order of a late request and a look at its receipt i
 
 ## What is left
 
-- **Bytes that are overwritten in place show before any commit.** If the node dies in between, another may read them and write over them, and to repeat the write would make it twice.
-  It is finished if nobody has changed the file's contents, or if those bytes are as it would leave them. Otherwise it says `EIO`. This is the one inference that remains; only writing out of place would end it.
+- **Bytes that are overwritten in place show before any commit.** That is now so only on a full volume, since [an overwrite gets new blocks](overwrites-out-of-place.md). If the node dies in between, another may read them and write over them, and to repeat the write would make it twice.
+  It is finished if nobody has changed the file's contents, or if those bytes are as it would leave them. Otherwise it says `EIO`. This is the one inference that remains.
   A copy that was overwriting always says `EIO`, since its source may have changed.
-- A creation whose file has been freed cannot be answered, and a directory's receipts go with it. Both take a removal by another node, and then 60 s or a full volume.
+- A creation whose file has been freed [cannot always be answered](../bugs/a-create-spun-after-a-takeover.md), and a directory's receipts go with it. Both take a removal by another node, and then 60 s or a full volume.
 - An owner's receipt lasts for three new tenants of the asker's slot, and a commit's for 28 deaths there. A node takes back the slot of its name, and others take that only when no unnamed one is free.
 - With 0.2.0 as the owner, the replayer or the next tenant, the call is in doubt, though inference could often have told. A deed that 0.2.0 left by crashing is not read; a reload leaves none.
 - A rename no longer commits a new version for a minute after a death. A successor of 0.2.0 relied on that if a second node made the same rename and died too.
