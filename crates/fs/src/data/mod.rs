@@ -44,7 +44,6 @@ pub(crate) use cut_notice::{Cut, Warnings};
 pub use handle::Handle;
 pub(crate) use handle::{AdvisoryLocks, OpenFile};
 pub(crate) use mapper::Read;
-pub(crate) use out_of_place::Moving;
 pub use presence::Presence;
 pub(crate) use presence::{Arrivals, Unregistered};
 pub(crate) use question::{Consulted, Inquiry};
@@ -54,7 +53,7 @@ pub use sums::Filled;
 pub(crate) use unheard::CatchingUp;
 
 use crate::blocks::BLOCK;
-use crate::inode::{Buffer, overlay};
+use crate::inode::{Buffer, Moving, overlay};
 
 /// The numbers of the blocks that hold any of `bytes`.
 fn blocks_of(bytes: Range<u64>) -> Range<u64> {

@@ -10,42 +10,12 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use allmend_env::{Bug, is_skipped, planted};
-use allmend_format::item::Mapping;
 
 use super::blocks_of;
 use super::write::{MAPPINGS_PER_SPLIT, split_blocks};
-use crate::inode::Exclusive;
 use crate::inode::tree::Tree;
+use crate::inode::{Exclusive, Moving};
 use crate::{Fs, Result, interrupt};
-
-/// The blocks of a buffer that have space reserved for a new place.
-#[derive(Default)]
-pub(crate) struct Moving(BTreeSet<u64>);
-
-impl Moving {
-    pub(super) fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    pub(super) fn join(&mut self, other: Self) {
-        self.0.extend(other.0);
-    }
-
-    /// Whether the first block of `mapping` gets a new place.
-    pub(super) fn takes(&self, mapping: Mapping) -> bool {
-        mapping.written && self.0.contains(&mapping.index)
-    }
-
-    /// The start of `mapping`, as far as its blocks fare alike.
-    pub(super) fn uniform_start(&self, mapping: Mapping) -> Mapping {
-        let blocks = mapping.index..mapping.end();
-        let end = match self.takes(mapping) {
-            true => blocks.into_iter().find(|block| !self.0.contains(block)),
-            false => self.0.range(blocks).next().copied().filter(|_| mapping.written),
-        };
-        end.and_then(|end| mapping.clip(mapping.index, end)).unwrap_or(mapping)
-    }
-}
 
 impl Fs {
     /// The blocks that the running call should move in order to write `bytes`, and the most space that this takes.

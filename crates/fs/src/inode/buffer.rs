@@ -14,8 +14,7 @@ use allmend_format::sums::Sums;
 use allmend_journal::Promise;
 use bytes::Bytes;
 
-use super::{Early, Pledge};
-use crate::data::Moving;
+use super::{Early, Moving, Pledge};
 use crate::intent::Due;
 use crate::quota::Charge;
 use crate::space::{Claim, Reservation};
