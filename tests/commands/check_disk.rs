@@ -330,6 +330,28 @@ fn a_reload_and_a_successor_go_on_with_an_alert() {
 }
 
 #[test]
+fn where_two_swaps_win_a_fresh_mount_is_refused_and_a_reload_goes_on_with_an_alert() {
+    const CURE: &str = "Restart the target's machine";
+    let farm = Farm::with(1, Setup { mount_options: vec!["--rejoin"], ..Setup::default() });
+    let node = farm.node(0);
+    tell_disk(&farm, &["faults", "swaps_like_lio=true", "preempts_without_waiting=true", "latency_us=5000"]);
+    allmend_env::block_on(async {
+        let stranger =
+            allmend_iscsi::connect(&farm.url().parse().unwrap(), Default::default()).await.unwrap();
+        for _ in 0..4 {
+            stranger.compare_and_write(512, &[1; 512], &[1; 512]).await.unwrap_err();
+        }
+    });
+    farm.must(["mount", &farm.url(), node.root().to_str().unwrap(), "--rejoin", "--reload"]);
+    wait_until("an alert", || node.log().contains(CURE));
+    farm.shell("echo pixels >0/frame; mkdir fresh");
+
+    let fresh = farm.run(["mount", &farm.url(), farm.dir().join("fresh").to_str().unwrap()]);
+    assert!(!fresh.status.success() && fresh.output.contains(CURE), "{}", fresh.output);
+    farm.finish();
+}
+
+#[test]
 fn nodes_whose_disk_has_become_unfit_recover_their_dead() {
     let farm = Farm::new(0);
     let nodes = [0, 1].map(|index| farm.mount(index));

@@ -1,4 +1,4 @@
-//! Trying on a disk what fencing will ask of it, before a volume depends on that. No trial changes a sector.
+//! Trying on a disk what fencing will ask of it, before a volume depends on that. No trial changes a sector that is in use.
 
 use std::net::IpAddr;
 
@@ -84,6 +84,10 @@ pub trait Trials: OtherMachine {
     /// Makes those trials of a fence that disturb no node, with the help of `other` if he can give it. If this node
     /// `is_alone`, a disk that does not say whether it can be reset is also reset. This handle must be registered.
     async fn try_beside_nodes(&self, other: &dyn OtherMachine, is_alone: bool) -> Result<Vec<Finding>>;
+
+    /// Whether only one of several compare-and-writes wins. It leaves random bytes in the sector at `scratch_offset`, which
+    /// others may use for the same at the same time. This handle must be registered.
+    async fn try_swaps(&self, scratch_offset: u64) -> Result<Finding>;
 
     /// Whether a login from `source`, which is a second address of this machine, ends a session that came from the first.
     async fn try_second_address(&self, source: IpAddr) -> Result<Finding>;

@@ -125,6 +125,11 @@ impl Superblock {
         [first, if second < TABLE_SLOTS { second } else { TABLE_SLOTS + 2 }].map(|it| self.keepers_offset(it))
     }
 
+    /// Where a sector is that holds nothing, on which mounts try the disk.
+    pub fn scratch_offset(&self) -> u64 {
+        BlockAddr(REMAP_TABLE).offset() + 4 * SECTOR_BYTES as u64
+    }
+
     /// The bytes that take the place of bad sectors.
     pub fn spare_area(&self) -> Range<u64> {
         let has_copies = self.features.is_active(Feature::SeparateCopies);

@@ -16,6 +16,7 @@
 //! reinstate, vendor   ending another node's sessions, and what else proves that its writes have ended
 //! sentinel            keeping the reservation through restarts of the disk and its controllers
 //! trials, settings    trying all that on a disk, before a volume relies on it
+//! race                whether two compare-and-writes of one sector can both win
 //! drain_mark          telling fencers that this node waits for a write on a lost path
 //! connection, queue   one TCP stream, and whose turn it is there
 //! bulk                threads for file data: further sessions that only read, and a pump for writes
@@ -37,6 +38,7 @@ mod negotiation;
 mod path;
 mod probe;
 mod queue;
+mod race;
 mod read_back;
 mod refusals;
 mod registrar;

@@ -1,14 +1,14 @@
 //! Fencing an initiator that was made up for the purpose, to see whether the disk does its part.
 //!
-//! The only write that is sent is a compare-and-write against random bytes. The disk checks its sender's rights like
-//! those of any write, and it can never match.
+//! Its writes change nothing: a compare-and-write against random bytes, and a write of what a sector holds. No
+//! compare-and-write is sent that the disk is meant to turn away, since each of those weakens LIO's later ones (see `race`).
 
 use std::net::IpAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_device::{Decoy, Doubt, Fencing, Finding, Login, OtherMachine, Trials, Verdict};
-use allmend_env::{now, random, sleep, spawn, timeout};
+use allmend_device::{Decoy, Device, Doubt, Fencing, Finding, Login, OtherMachine, Trials, Verdict};
+use allmend_env::{now, sleep, spawn, timeout};
 use async_trait::async_trait;
 
 use crate::aside::Aside;
@@ -18,7 +18,7 @@ use crate::path::Path;
 use crate::queue::Request;
 use crate::vendor::Vendor;
 use crate::wire::scsi::{Cdb, op, sense_key};
-use crate::{Error, Options, Result, SECTOR_BYTES, keys, probe, reinstate, settings};
+use crate::{Error, Options, Result, SECTOR_BYTES, keys, probe, race, reinstate, settings};
 
 const SECOND_INITIATOR: &str = "room for a second initiator";
 const COMPARISON: &str = "a COMPARE AND WRITE that compares";
@@ -28,6 +28,9 @@ const TAKEOVER: &str = "a login that ends another initiator's session";
 const SECOND_ADDRESS: &str = "a login that ends a session from another address";
 
 const NO_LOGIN: &str = "It takes no second login. Let several initiators use the LUN at once";
+
+/// The writes are aimed at one that a volume leaves unused, in case a disk writes without comparing.
+const UNUSED_SECTOR: u64 = 1;
 
 /// An array may refuse a login or a reset for a moment, as while it fails over.
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(1);
@@ -61,6 +64,10 @@ impl Trials for Initiator {
             findings.push(Finding { need: settings::RESET, verdict });
         }
         Ok(findings)
+    }
+
+    async fn try_swaps(&self, scratch_offset: u64) -> Result<Finding> {
+        race::try_swaps(self, scratch_offset).await
     }
 
     async fn try_second_address(&self, source: IpAddr) -> Result<Finding> {
@@ -206,7 +213,7 @@ impl Initiator {
     /// could not try.
     async fn try_takeover_by(&self, other: &dyn OtherMachine, victim: &Aside) -> Result<Option<Verdict>> {
         const RISK: &str = "so a dead node's last writes could land after its recovery";
-        let (path, ping) = (victim.path(), || Request::reading(Cdb::new(op::TEST_UNIT_READY, 0), 0));
+        let path = victim.path();
         let decoy = Decoy {
             initiator_name: path.portal.options().initiator_name.clone(),
             isid: path.portal.isid(),
@@ -297,7 +304,9 @@ impl Initiator {
             Err(Error::Rejected(why)) => Ok(lacks_preemption(&why)),
             Err(error) => Err(error),
             Ok(()) => {
-                let is_refused = victim.send(hopeless_swap()).await.result == Err(Error::Fenced);
+                let present = self.read(UNUSED_SECTOR * SECTOR_BYTES as u64, SECTOR_BYTES).await?;
+                let rewrite = Request::writing(Cdb::on_sectors(op::WRITE_16, 0, UNUSED_SECTOR, 1), present);
+                let is_refused = victim.send(rewrite).await.result == Err(Error::Fenced);
                 Ok(Verdict::of(
                     is_refused,
                     "It takes the writes of an initiator that has been fenced. Use another target",
@@ -341,6 +350,8 @@ fn lacks_preemption(why: &str) -> Verdict {
 
 /// Whether the disk lets `initiator` write, and finds that the sector differs.
 async fn try_write(initiator: &Aside) -> Result<bool> {
+    // This takes any unit attention, with which the disk would turn the swap away.
+    let _ = initiator.send(ping()).await;
     let reply = initiator.send(hopeless_swap()).await;
     match reply.result {
         Err(error @ (Error::Medium(_) | Error::Closed)) => Err(error),
@@ -348,10 +359,13 @@ async fn try_write(initiator: &Aside) -> Result<bool> {
     }
 }
 
-/// It is aimed at the second sector, which a volume leaves unused, in case a disk writes without comparing.
+fn ping() -> Request {
+    Request::reading(Cdb::new(op::TEST_UNIT_READY, 0), 0)
+}
+
 fn hopeless_swap() -> Request {
-    let noise = (0..2 * SECTOR_BYTES / 8).flat_map(|_| random().to_le_bytes());
-    Request::writing(Cdb::on_sectors(op::COMPARE_AND_WRITE, 0, 1, 1), noise.collect())
+    let sectors = [race::noise(), race::noise()].concat();
+    Request::writing(Cdb::on_sectors(op::COMPARE_AND_WRITE, 0, UNUSED_SECTOR, 1), sectors.into())
 }
 
 /// Repeats `trial` while the disk's refusal may be a passing one.

@@ -59,6 +59,11 @@ impl Trials for Luns {
         self.try_each(async |index, lun| lun.try_beside_nodes(&OnLun(index, other), is_alone).await).await
     }
 
+    /// Nodes coordinate through the first.
+    async fn try_swaps(&self, scratch_offset: u64) -> Result<Finding> {
+        self.first().try_swaps(scratch_offset).await
+    }
+
     async fn try_second_address(&self, source: IpAddr) -> Result<Finding> {
         let mut findings =
             self.try_each(async |_, lun| Ok(vec![lun.try_second_address(source).await?])).await?;

@@ -1,6 +1,6 @@
 //! The faults that can be asked for, and the seeded dice that decide where they strike.
 //!
-//! Save for I/O errors, flipped bits and stray writes, each is something that a correct array may do.
+//! Save for I/O errors, flipped bits, stray writes and the ways of LIO, each is something that a correct array may do.
 
 use std::cell::RefCell;
 use std::num::NonZeroU16;
@@ -151,6 +151,11 @@ pub struct Faults {
     // Off, since each failover then costs resets. Turn it on to test the mark of a drain. See
     // `journal/bugs/a-fence-missed-a-write-that-its-victim-was-draining.md`.
     pub restores_older_keys: bool,
+    /// One COMPARE AND WRITE runs at a time, as on LIO, and one more at once for each that has been turned away, until the
+    /// disk restarts. Nothing else makes it atomic. The disk's vendor stays as it is.
+    // Off, since no correct array does that. Turn it on to test what nodes do about it. See
+    // `journal/bugs/two-nodes-took-one-slot-on-lio.md`.
+    pub swaps_like_lio: bool,
 }
 
 /// A range in which every command is delayed.
@@ -245,6 +250,7 @@ impl Default for Faults {
             declares_volatile_cache: false,
             restarts_like_lio: false,
             restores_older_keys: false,
+            swaps_like_lio: false,
         }
     }
 }

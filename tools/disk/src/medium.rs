@@ -70,7 +70,7 @@ impl Medium {
         let mut cache = held(self.shard(offset).write());
         let mut present = [0; SECTOR_BYTES];
         self.read_locked(&cache, offset, &mut present)?;
-        let difference = present.iter().zip(expected).position(|(present, expected)| present != expected);
+        let difference = first_difference(&present, expected);
         if difference.is_none() {
             self.write_locked(&mut cache, offset, new, depth)?;
         }
@@ -147,4 +147,8 @@ impl Medium {
         }
         Ok(())
     }
+}
+
+pub(crate) fn first_difference(present: &[u8], expected: &[u8]) -> Option<usize> {
+    present.iter().zip(expected).position(|(present, expected)| present != expected)
 }

@@ -12,6 +12,7 @@ use allmend_env::Instant;
 use allmend_iscsi::Chap;
 use allmend_iscsi::wire::scsi::{Sense, action};
 use rustc_hash::FxBuildHasher;
+use tokio::sync::Semaphore;
 
 use crate::backend::Backend;
 use crate::controller::{Controller, ControllerState};
@@ -38,6 +39,8 @@ pub(crate) struct Target {
     /// Whether an initiator that prefers to log in without the secret may.
     pub is_chap_optional: bool,
     pub protocol_errors: AtomicU64,
+    /// See [`Faults::swaps_like_lio`].
+    pub swaps_at_once: Semaphore,
     /// Held through a whole change of reservations, its sync included; `ports` never is.
     changing: Mutex<()>,
     ports: Mutex<Ports>,
@@ -88,6 +91,7 @@ impl Target {
             is_private: false,
             is_chap_optional: false,
             protocol_errors: AtomicU64::new(0),
+            swaps_at_once: Semaphore::new(1),
             changing: Mutex::default(),
             ports: Mutex::new(Ports {
                 reservations: Arc::new(reservations),

@@ -32,7 +32,8 @@ impl Args {
 
     /// For a successor. Its jobs need not wait for this.
     pub(super) async fn alert_if_unfit(&self, fs: &Fs) {
-        if let Err(error) = self.judge_claims(fs.cluster().disk(), fs.cluster().features(), true).await {
+        let claims = self.judge_claims(fs.cluster().disk(), fs.cluster().features(), true).await;
+        if let Err(error) = claims.and(judge(fs.cluster().try_swaps().await, true)) {
             tracing::warn!("cannot tell whether the disk is fit for a volume: {error:#}");
         }
     }

@@ -1,4 +1,4 @@
-//! The trials of the disk that a new mount makes, after it has joined and before it serves a program.
+//! The trials of the disk that a new mount makes, before it serves a program.
 //!
 //! A fencer logs in under its victim's name. An array that ties names to addresses allows that on one machine and refuses it
 //! between two, so the newcomer has a member on another machine try it. Of two that join at once, one sees the other.
@@ -11,6 +11,7 @@ use async_trait::async_trait;
 use futures::FutureExt;
 
 use crate::admin::check_disk::conclude;
+use crate::liveness::registrant::Registrant;
 use crate::sectors::slots;
 use crate::{Channel, Cluster, Result, Standing, Visit};
 
@@ -18,7 +19,17 @@ use crate::{Channel, Cluster, Result, Standing, Visit};
 const MEMBERS_ASKED: usize = 3;
 const PATIENCE: Duration = Duration::from_secs(1);
 
+/// Fails if two compare-and-writes of one sector both win. It must come before the claim of a slot, which is one of those.
+pub(crate) async fn try_swaps(me: &Registrant) -> Result<()> {
+    conclude(&[me.disk.try_swaps(me.superblock.scratch_offset()).await?])
+}
+
 impl Cluster {
+    /// Fails if two compare-and-writes of one sector both win. Every mount but a successor has passed that as it joined.
+    pub async fn try_swaps(&self) -> Result<()> {
+        self.0.me.unless_stopped(try_swaps(&self.0.me)).await?
+    }
+
     /// Fails, saying what is missing, if a trial shows that this node could not be fenced.
     pub async fn try_disk(&self) -> Result<()> {
         let trials = self.disk().try_beside_nodes(self, self.view().members.len() == 1);

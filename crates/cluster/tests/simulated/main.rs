@@ -30,4 +30,5 @@ mod terms;
 mod unproved_fences;
 mod unwritable;
 mod void_leases;
+mod weak_swaps;
 mod wide;

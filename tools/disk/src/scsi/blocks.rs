@@ -11,11 +11,12 @@ use allmend_iscsi::wire::framing::SEGMENT_BYTES_MAX;
 use allmend_iscsi::wire::number;
 use allmend_iscsi::wire::scsi::{FUA, Sense, op};
 use bytes::Bytes;
+use tokio::sync::SemaphorePermit;
 
 use super::{Done, Failure, Outcome, Task, movers, pause};
 use crate::SECTOR;
 use crate::faults::Halves;
-use crate::medium::{Depth, Medium};
+use crate::medium::{Depth, Medium, first_difference};
 use crate::reservations::Access;
 use crate::store::{CHUNK_BYTES, pieces};
 
@@ -25,6 +26,8 @@ pub(super) const UNMAP_RANGES_MAX: u64 = 256;
 /// between the halves.
 const SPLIT_RATE: f64 = 1.0 / 64.0;
 const TORN_READ_GAP_US: u64 = 1000;
+/// The least time between the comparison and the write of a swap that is not one step.
+const SWAP_GAP_MIN: Duration = Duration::from_micros(200);
 
 impl Task {
     pub(super) async fn read(&self) -> Outcome {
@@ -129,12 +132,22 @@ impl Task {
         }
         let range = self.range(self.cdb.field(2, 8), sectors)?;
         let Some((expected, new)) = data.split_at_checked(SECTOR_BYTES) else { return Ok(Done::default()) };
-        self.hold(self.delay(&range)).await?;
+        let mut delay = self.delay(&range);
+        let mut early = None;
+        if self.faults.swaps_like_lio {
+            early = Some(Box::pin(self.compare_early(range.clone(), expected)).await?);
+            delay = delay.max(SWAP_GAP_MIN);
+        }
+        self.hold(delay).await?;
         if self.fails_writing(&range) {
             return self.fail_write(data.len());
         }
         let depth = if self.faults.write_cache_us > 0 { Depth::Cache } else { Depth::Store };
-        let swap = || self.medium().swap(range.start, expected, new, depth);
+        let swap = || match &early {
+            None => self.medium().swap(range.start, expected, new, depth),
+            Some((_, None)) => self.medium().write(range.start, new, depth).map(|()| None),
+            Some((_, difference)) => Ok(*difference),
+        };
         let difference = self.change_medium(swap)?;
         self.tally().compare_and_writes.add(1);
         if let Some(offset) = difference {
@@ -144,6 +157,18 @@ impl Task {
         self.tally().cached_sectors.add((depth == Depth::Cache).into());
         self.finish_writing(range).await?;
         Ok(Done::took(data.len()))
+    }
+
+    /// Waits for a turn, and tells where the sector then differs from `expected`. Nothing looks again before the write.
+    async fn compare_early(
+        &self,
+        range: Range<u64>,
+        expected: &[u8],
+    ) -> Result<(SemaphorePermit<'_>, Option<usize>), Failure> {
+        self.hold(Duration::ZERO).await?;
+        let turn = self.session.target.swaps_at_once.acquire().await.map_err(|_| Failure::Aborted)?;
+        let present = self.medium().read(range).map_err(|error| Failure::host(&error, Sense::READ_ERROR))?;
+        Ok((turn, first_difference(&present, expected)))
     }
 
     pub(super) async fn flush(&self) -> Outcome {

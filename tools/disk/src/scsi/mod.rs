@@ -220,10 +220,15 @@ impl Task {
             }
             _ => self.check(Access::Nothing)?,
         }
-        if let Some(attention) = self.session.nexus.take_attention() {
-            return Err(attention.into());
+        let attention = self.session.nexus.take_attention();
+        let admitted = attention.map_or_else(|| controllers[controller].state().admit(cdb), Err);
+        if self.faults.swaps_like_lio
+            && cdb.op() == op::COMPARE_AND_WRITE
+            && (admitted.is_err() || self.check(Access::Write).is_err())
+        {
+            self.session.target.swaps_at_once.add_permits(1);
         }
-        controllers[controller].state().admit(cdb)?;
+        admitted?;
         match (cdb.op(), cdb.action()) {
             (op::READ_10 | op::READ_16, _) => self.read().await,
             (op::WRITE_10 | op::WRITE_16, _) => self.write(data).await,
