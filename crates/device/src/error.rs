@@ -19,7 +19,7 @@ pub enum Error {
     /// The disk does not know the command, or finds fault with it.
     #[error("the disk rejected a command ({0})")]
     Rejected(String),
-    /// The disk's table of registrations is full.
+    /// The disk's table of registrations is full, or the list from which a fencer would have to learn this one's name.
     #[error(
         "the disk has too many registrations to take another; unmount a node, or raise the array's limit"
     )]

@@ -14,6 +14,7 @@
 //! path, identity      logging in again and again, and checking what answers
 //! login, negotiation  one login
 //! reinstate, vendor   ending another node's sessions, and what else proves that its writes have ended
+//! listing             learning the names of those sessions, from a list that may be cut short
 //! sentinel            keeping the reservation through restarts of the disk and its controllers
 //! trials, settings    trying all that on a disk, before a volume relies on it
 //! race                whether two compare-and-writes of one sector can both win
@@ -32,6 +33,7 @@ mod disk;
 mod drain_mark;
 mod identity;
 mod keys;
+mod listing;
 mod login;
 mod lost_writes;
 mod negotiation;

@@ -18,38 +18,20 @@ use futures::future::join_all;
 
 use crate::aside::Aside;
 use crate::keys;
+use crate::listing::{ListedNexus, parse};
 use crate::login::UNANSWERED;
 use crate::negotiation::UNAUTHORIZED;
 use crate::path::{Path, State};
-use crate::queue::Request;
 use crate::session::Session;
 use crate::vendor::Vendor;
-use crate::wire::number;
-use crate::wire::scsi::action;
 
 /// How long a fence waits for these logins, on a disk whose preemption waits. They go on afterwards.
 const PATIENCE: Duration = Duration::from_millis(100);
 /// A portal counts as lost when it has failed for this long. That outlasts the new logins which follow a reset.
 const LOST_AFTER: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
-/// The most that an allocation length can ask for. It has room for about 700 registrations.
-const STATUS_BYTES: usize = 0xfffc;
-const DESCRIPTOR_HEAD_BYTES: usize = 24;
 
-/// One registration, as READ FULL STATUS describes it.
-#[derive(Clone)]
-pub(crate) struct ListedNexus {
-    pub key: u64,
-    pub relative_target_port: u64,
-    pub initiator_name: String,
-    pub isid: u64,
-}
-
-pub(crate) fn read_full_status() -> Request {
-    keys::reserve_in(action::READ_FULL_STATUS, STATUS_BYTES)
-}
-
-/// Ends the sessions that `status` lists under the family of `victim`. True if their writes have ended, or if a
+/// Ends the sessions that `status` lists under the family of `victim`. True if the writes of those have ended, or if a
 /// preemption would see to that.
 pub(crate) async fn end_sessions(session: &Rc<Session>, status: &[u8], victim: u64) -> bool {
     let listed: Rc<[_]> = parse(status).into();
@@ -61,7 +43,7 @@ pub(crate) async fn end_sessions(session: &Rc<Session>, status: &[u8], victim: u
         pause_for(PATIENCE, takeovers).await;
         return true;
     }
-    takeovers.await.into_iter().all(|has_ended| has_ended) && names_all_of(status, victim)
+    takeovers.await.into_iter().all(|has_ended| has_ended)
 }
 
 /// The ending of one session of another node.
@@ -165,32 +147,4 @@ pub(crate) async fn unregister_one(session: &Session, status: &[u8], dead: u64) 
         }
     }
     false
-}
-
-/// The whole descriptors in `status` that name an iSCSI initiator port.
-pub(crate) fn parse(status: &[u8]) -> Vec<ListedNexus> {
-    descriptors(status).filter_map(parse_descriptor).collect()
-}
-
-/// Whether `status` is whole, and has a name for each registration in the family of `key`.
-pub(crate) fn names_all_of(status: &[u8], key: u64) -> bool {
-    let is_whole = status.len() as u64 >= 8 + number(status, 4, 4);
-    let mut of_key = descriptors(status).filter(|descriptor| keys::family(number(descriptor, 0, 8)) == key);
-    is_whole && of_key.all(|descriptor| parse_descriptor(descriptor).is_some())
-}
-
-fn descriptors(status: &[u8]) -> impl Iterator<Item = &[u8]> {
-    let mut rest = status.get(8..).unwrap_or_default();
-    std::iter::from_fn(move || rest.split_off(..DESCRIPTOR_HEAD_BYTES + number(rest, 20, 4) as usize))
-}
-
-fn parse_descriptor(descriptor: &[u8]) -> Option<ListedNexus> {
-    let port_name = str::from_utf8(descriptor.get(DESCRIPTOR_HEAD_BYTES + 4..)?).ok()?;
-    let (initiator_name, isid) = port_name.split('\0').next()?.rsplit_once(",i,0x")?;
-    Some(ListedNexus {
-        key: number(descriptor, 0, 8),
-        relative_target_port: number(descriptor, 18, 2),
-        initiator_name: initiator_name.to_owned(),
-        isid: u64::from_str_radix(isid, 16).ok()?,
-    })
 }

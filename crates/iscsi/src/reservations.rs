@@ -9,6 +9,7 @@ use bytes::Bytes;
 
 use crate::disk::Initiator;
 use crate::keys::Proof;
+use crate::listing::Listing;
 use crate::queue::{Reply, Request};
 use crate::registrar::{Registrar, Registration, Standing};
 use crate::session::{Fence, Session};
@@ -49,11 +50,17 @@ impl Fencing for Initiator {
         }
         let are_admitted = || !session.paths.borrow().iter().any(|path| path.awaits_admission());
         allmend_env::pause_for(ADMISSION_TIMEOUT, session.until(are_admitted)).await;
+        if self.is_past_the_list(key).await? {
+            allmend_env::reached("the disk's list had no room for a newcomer");
+            self.unregister().await?;
+            session.standing.replace(Standing::Rejected(Error::TooManyRegistrations));
+            return Err(Error::TooManyRegistrations);
+        }
         Ok(())
     }
 
     async fn free_registration(&self, dead_key: u64) -> Result<bool> {
-        let status = self.send(reinstate::read_full_status()).await.result.unwrap_or_default();
+        let status = self.read_status().await;
         Ok(reinstate::unregister_one(&self.shared.session.0, &status, keys::family(dead_key)).await)
     }
 
@@ -88,7 +95,7 @@ impl Fencing for Initiator {
 
     async fn end_sessions(&self, victim_key: u64) -> Result<()> {
         let session = &self.shared.session.0;
-        let status = self.send(reinstate::read_full_status()).await.result.unwrap_or_default();
+        let Listing { status, .. } = self.list_for_fence(keys::family(victim_key)).await?;
         if *session.standing.borrow() == Standing::Fenced {
             return Err(Error::Fenced);
         }
@@ -102,7 +109,7 @@ impl Fencing for Initiator {
         }
         let own_key = self.key()?;
         let victim = keys::family(victim_key);
-        let status = self.send(reinstate::read_full_status()).await.result.unwrap_or_default();
+        let Listing { status, names_all } = self.list_for_fence(victim).await?;
         if self.shared.session.0.vendor.get().waits_only_in_logins() {
             // If we died after the preemption, the names would be gone, and the next fencer's reset would prove nothing.
             reinstate::end_sessions(&self.shared.session.0, &status, victim).await;
@@ -111,7 +118,7 @@ impl Fencing for Initiator {
         let have_ended =
             evicted.is_ok() && reinstate::end_sessions(&self.shared.session.0, &status, victim).await;
         match evicted {
-            Ok(Proof::Whole) if have_ended => Ok(Preempt::Done),
+            Ok(Proof::Whole) if have_ended && names_all => Ok(Preempt::Done),
             Ok(_) | Err(Error::Fenced) => Ok(Preempt::Conflict),
             Err(error) => Err(error),
         }

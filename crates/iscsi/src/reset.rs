@@ -32,7 +32,7 @@ pub(crate) const COMMAND_TIMEOUT: Duration = Duration::from_secs(180);
 pub(crate) struct Resets {
     /// See [`Options::command_timeout`](crate::Options::command_timeout).
     pub command_timeout: Cell<Duration>,
-    /// The ISIDs of other nodes' sessions for which that time has been waited out.
+    /// The ISIDs of other nodes' sessions for which that time has been waited out, or their keys if the disk did not name them.
     pub outwaited: RefCell<BTreeSet<u64>>,
     begun: Cell<u64>,
     /// The number of the last that succeeded. Locked while one is under way.

@@ -23,7 +23,7 @@ use crate::disk::Initiator;
 use crate::negotiation::UNAUTHORIZED;
 use crate::session::Session;
 use crate::vendor::Vendor;
-use crate::{Result, keys, reinstate};
+use crate::{Result, keys, listing};
 
 /// Volumes depend on it, so it can never change.
 const NAME: &str = "iqn.2026-01.org.allmend:sentinel";
@@ -95,8 +95,7 @@ impl Initiator {
         if count >= paths.len() {
             return Ok(());
         }
-        let mut listed =
-            reinstate::parse(&self.send(reinstate::read_full_status()).await.result.unwrap_or_default());
+        let mut listed = listing::parse(&self.read_status().await);
         listed.retain(|nexus| nexus.key == key);
         if listed.len() != count {
             return Ok(());
@@ -129,8 +128,8 @@ impl Initiator {
         if session.vendor.get() == Vendor::Allmend {
             return Ok(());
         }
-        let status = self.send(reinstate::read_full_status()).await.result.unwrap_or_default();
-        let listed = reinstate::parse(&status).into_iter().filter(|nexus| nexus.key == key);
+        let status = self.read_status().await;
+        let listed = listing::parse(&status).into_iter().filter(|nexus| nexus.key == key);
         let names: BTreeSet<_> = listed.map(|nexus| nexus.initiator_name).collect();
         let must_move = session.vendor.get() == Vendor::Lio && names.iter().any(|name| name != NAME);
         session.sentinel_names.replace(names);

@@ -18,7 +18,7 @@ use crate::path::Path;
 use crate::queue::Request;
 use crate::vendor::Vendor;
 use crate::wire::scsi::{Cdb, op, sense_key};
-use crate::{Error, Options, Result, SECTOR_BYTES, keys, probe, race, reinstate, settings};
+use crate::{Error, Options, Result, SECTOR_BYTES, keys, listing, probe, race, settings};
 
 const SECOND_INITIATOR: &str = "room for a second initiator";
 const COMPARISON: &str = "a COMPARE AND WRITE that compares";
@@ -288,13 +288,13 @@ impl Initiator {
 
     /// Whether the disk names the registration of `path`, or without one, any.
     async fn try_naming(&self, path: Option<&Path>) -> Result<Verdict> {
-        let status = match self.send(reinstate::read_full_status()).await.result {
+        let status = match self.send(listing::read_full_status()).await.result {
             Err(Error::Rejected(_)) => Default::default(),
             status => status?,
         };
         let is_meant = |isid| path.is_none_or(|path| isid == path.portal.isid());
         Ok(Verdict::of(
-            reinstate::parse(&status).iter().any(|nexus| is_meant(nexus.isid)),
+            listing::parse(&status).iter().any(|nexus| is_meant(nexus.isid)),
             "A fencer must learn a dead node's name and ISID to end its session. Use a target that lists them",
         ))
     }

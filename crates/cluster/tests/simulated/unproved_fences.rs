@@ -8,6 +8,7 @@ use allmend_disk::Faults;
 use allmend_env::sim::{self, Host};
 use allmend_env::sleep;
 use allmend_format::{NodeId, SECTOR_BYTES};
+use allmend_iscsi::Options;
 
 use crate::failovers::hold_journal_write;
 use crate::farm::{Farm, ms, pick, simulate, until};
@@ -92,6 +93,62 @@ fn on_lio_a_fence_waits_out_a_lost_portal_once() {
         sleep(ms(175_000)).await;
         assert!(farm.replays_of(victim).is_empty(), "a reset proves nothing of a closed connection there");
         until("it is replayed", || !farm.replays_of(victim).is_empty()).await;
+    });
+}
+
+/// Registers so many other initiators, whose names the disk lists before those of all nodes.
+async fn crowd_the_list(farm: &Farm, count: u64) {
+    for number in 0..count {
+        let options = Options {
+            initiator_name: format!("iqn.2026-01.org.aaaaaaa:node.{number:016x}"),
+            ..Options::default()
+        };
+        allmend_iscsi::connect(&farm.disk.url(), options).await.unwrap().register(1 + number).await.unwrap();
+    }
+}
+
+#[test]
+fn on_lio_a_victim_that_the_list_leaves_out_is_waited_out() {
+    simulate(2, async || {
+        let farm = mount(3, 1, lio).await;
+        farm.disk.set_faults(Faults::default());
+        crowd_the_list(&farm, 720).await;
+        let victim = farm.node(0).me();
+        hold_journal_write(&farm, victim, HELD_MS).await;
+        farm.disk.set_faults(lio(farm.disk.faults()));
+        farm.chatter.set(None);
+        farm.host(0).kill();
+        sleep(ms(175_000)).await;
+        assert!(farm.replays_of(victim).is_empty(), "nothing has shown that its writes have ended");
+        until("it is gone", || farm.all_see(victim, None)).await;
+        assert!(journal(&farm, victim) == [0; SECTOR_BYTES], "a write has landed after the replay");
+    });
+}
+
+#[test]
+fn on_lio_a_mount_that_the_list_would_leave_out_is_refused_unless_the_dead_can_make_room() {
+    simulate(2, async || {
+        let farm = Farm::format(16).await;
+        crowd_the_list(&farm, 704).await;
+        farm.disk.set_faults(lio(Faults::default()));
+        let mut count = 0;
+        let refusal = loop {
+            match farm.mount(count).joined().await {
+                Ok(_) => count += 1,
+                Err(error) => break error,
+            }
+        };
+        assert_eq!(refusal, allmend_iscsi::Error::TooManyRegistrations.into());
+        assert_eq!(farm.connect().await.read_keys().await.unwrap().len(), 704 + 1 + count);
+
+        let victim = farm.node(0).me();
+        farm.host(0).kill();
+        assert!(until("it is gone", || farm.all_see(victim, None)).await < ms(3000));
+        assert_eq!(farm.disk.counters().resets, 0);
+
+        farm.mount_all([0]).await;
+        (0..count).for_each(|index| farm.host(index).kill());
+        farm.mount_all([0]).await;
     });
 }
 

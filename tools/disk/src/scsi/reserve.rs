@@ -17,7 +17,18 @@ impl Task {
             action::READ_KEYS => state.keys.values().flat_map(|key| key.to_be_bytes()).collect(),
             action::READ_RESERVATION => reservation(&state),
             action::READ_FULL_STATUS => {
-                state.keys.iter().flat_map(|(port, &key)| status(&state, port, key)).collect()
+                // LIO stops when the answer is full, and states only the length of what it has.
+                let mut room =
+                    if self.faults.is_lio() { self.cdb.field(7, 2).saturating_sub(8) } else { u64::MAX };
+                let fits =
+                    |entry: &Vec<u8>| room.checked_sub(entry.len() as u64).map(|left| room = left).is_some();
+                state
+                    .keys
+                    .iter()
+                    .map(|(port, &key)| status(&state, port, key))
+                    .take_while(fits)
+                    .flatten()
+                    .collect()
             }
             action::REPORT_CAPABILITIES => {
                 // APTPL is supported, and may be active; the mask of types is valid, and has all six.
