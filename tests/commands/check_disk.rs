@@ -334,7 +334,9 @@ fn where_two_swaps_win_a_fresh_mount_is_refused_and_a_reload_goes_on_with_an_ale
     const CURE: &str = "Restart the target's machine";
     let farm = Farm::with(1, Setup { mount_options: vec!["--rejoin"], ..Setup::default() });
     let node = farm.node(0);
-    tell_disk(&farm, &["faults", "swaps_like_lio=true", "preempts_without_waiting=true", "latency_us=5000"]);
+    // The scratch sector is so slow that swaps of it overlap, however busy the machine is.
+    let slow = r#"slow_ranges=[{"offset":2234368,"bytes":512,"delay_ms":300}]"#;
+    tell_disk(&farm, &["faults", "swaps_like_lio=true", "preempts_without_waiting=true", slow]);
     allmend_env::block_on(async {
         let stranger =
             allmend_iscsi::connect(&farm.url().parse().unwrap(), Default::default()).await.unwrap();
@@ -344,8 +346,9 @@ fn where_two_swaps_win_a_fresh_mount_is_refused_and_a_reload_goes_on_with_an_ale
     });
     farm.must(["mount", &farm.url(), node.root().to_str().unwrap(), "--rejoin", "--reload"]);
     wait_until("an alert", || node.log().contains(CURE));
-    farm.shell("echo pixels >0/frame; mkdir fresh");
+    farm.shell("echo pixels >0/frame");
 
+    fs::create_dir(farm.dir().join("fresh")).unwrap();
     let fresh = farm.run(["mount", &farm.url(), farm.dir().join("fresh").to_str().unwrap()]);
     assert!(!fresh.status.success() && fresh.output.contains(CURE), "{}", fresh.output);
     farm.finish();
