@@ -141,3 +141,16 @@ fn no_reader_answers_for_a_session_that_has_lost_the_reservation() {
         until("all have ended", || connected(&array) == 0).await;
     });
 }
+
+#[test]
+fn lio_gets_no_reader_since_half_a_login_would_stop_every_fence_there() {
+    simulate(1, async || {
+        let array = new_array(1, Faults { preempts_like_lio: true, ..slow() });
+        let disk = mount(&array).await;
+        let lanes = stream(&disk, MIB);
+        for _ in 0..20 {
+            assert_progress(&disk, &lanes).await;
+        }
+        assert!(!array.report().initiators.iter().any(|it| it.name.ends_with(".reader")));
+    });
+}

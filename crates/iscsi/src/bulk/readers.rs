@@ -7,6 +7,8 @@
 //! No read depends on them. If the array refuses the login, bars a session without a key, or is slow to answer, the node's own
 //! session reads instead, and none is started for a while. Half of the others end too, since the array may be short of
 //! sessions, and another node may need one to mount or to log in again.
+//!
+//! LIO gets none. It admits one login at a time, so a node that stopped in the middle of one would hold up its own fence.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -22,6 +24,7 @@ use crate::disk::read_parts;
 use crate::path::Path;
 use crate::queue::{Lane, Request};
 use crate::session::Session;
+use crate::vendor::Vendor;
 use crate::wire::scsi::{Cdb, op};
 use crate::{Error, Result};
 
@@ -81,7 +84,7 @@ impl Readers {
         len: usize,
         parts: impl Iterator<Item = Request>,
     ) -> Option<Bytes> {
-        if len < BYTES_MIN || self.count_max == 0 {
+        if len < BYTES_MIN || self.count_max == 0 || session.vendor.get() == Vendor::Lio {
             return None;
         }
         let (Reading(reader), (answer, answered)) = (&self.choose(session, len)?, oneshot::channel());
