@@ -11,7 +11,7 @@
 - If it does not, the proof is a reset. On LIO and FreeBSD the fencer first waits for `--disk-command-timeout`, as for a lost portal, and keeps looking. It waits before the preemption: a second fencer would take a missing key for the first one's work, and only reset.
 - On those targets nobody stays registered whom the list does not name. That counts as a full table, so a newcomer takes a registration from a dead node. A plain refusal would have locked out a large farm for good after a blackout.
 
-LIO lists in the order of registration, so the wait is left for nodes of 0.2.0, and for a restart of LIO that changes the order.
+A mount is refused too if the list has no room for its [flag](../decisions/taking-turns-on-lio.md). LIO lists in the order of registration, so the wait is left for nodes of 0.2.0, and for a restart of LIO that changes the order.
 
 The list is now asked for with 65,504 bytes. LIO's check of its bound is 32 bytes short, and could have written past its buffer.
 

@@ -19,7 +19,7 @@ pub struct Witness {
     /// in the order in which they were heeded, a key that the array has lost may be registered again.
     pub precedes_preemption: bool,
     /// Whether it lies apart from the heartbeats, where the disk may be far slower. It then holds up only plain writes,
-    /// so that the heartbeats, which are compare-and-writes, go on.
+    /// and none to the sector of a witness that is not slow, so that the heartbeats go on.
     pub may_be_slow: bool,
 }
 

@@ -68,6 +68,18 @@ pub trait Device: Any + Fencing + Trials {
         new: &[u8; SECTOR_BYTES],
     ) -> Result<Swap>;
 
+    /// Whether the disk cannot be trusted to keep compare-and-writes apart, so that its handles take turns at them. They are
+    /// then slow, and atomic only among the handles that do.
+    fn takes_turns(&self) -> bool;
+
+    /// [`Device::compare_and_write`], without waiting for a turn. Where there are turns, it may not be atomic.
+    async fn compare_and_write_out_of_turn(
+        &self,
+        offset: u64,
+        expected: &[u8; SECTOR_BYTES],
+        new: &[u8; SECTOR_BYTES],
+    ) -> Result<Swap>;
+
     /// Lets a thin disk take a range back. It is advice: the range may afterwards read as anything.
     async fn unmap(&self, offset: u64, len: u64) -> Result<()>;
 

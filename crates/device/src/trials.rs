@@ -85,7 +85,7 @@ pub trait Trials: OtherMachine {
     /// `is_alone`, a disk that does not say whether it can be reset is also reset. This handle must be registered.
     async fn try_beside_nodes(&self, other: &dyn OtherMachine, is_alone: bool) -> Result<Vec<Finding>>;
 
-    /// Whether only one of several compare-and-writes wins. It leaves random bytes in the sector at `scratch_offset`, which
+    /// Whether only one of several compare-and-writes wins, if they take no turns. It leaves random bytes in the sector at `scratch_offset`, which
     /// others may use for the same at the same time. This handle must be registered.
     async fn try_swaps(&self, scratch_offset: u64) -> Result<Finding>;
 

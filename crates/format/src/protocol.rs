@@ -23,6 +23,11 @@ impl Protocols {
     /// to peers that have agreed on it. It raises `oldest` no further than the last release's `newest`.
     pub const SPOKEN: Self = Self { oldest: 11, newest: 13 };
 
+    /// Whether a node that speaks these takes turns at a disk that has them, and needs no mark on its heartbeat there.
+    pub fn take_turns(self) -> bool {
+        self.newest >= 13
+    }
+
     /// The newest version in both ranges, if there is one.
     pub fn agree(self, other: Self) -> Option<u16> {
         Some(self.newest.min(other.newest)).filter(|version| *version >= self.oldest.max(other.oldest))

@@ -244,11 +244,49 @@ impl Device for Initiator {
         expected: &[u8; SECTOR_BYTES],
         new: &[u8; SECTOR_BYTES],
     ) -> Result<Swap> {
+        self.swap(
+            offset,
+            expected,
+            new,
+            self.shared.key.get().filter(|_| self.shared.session.0.takes_turns()),
+        )
+        .await
+    }
+
+    fn takes_turns(&self) -> bool {
+        self.shared.session.0.has_turns()
+    }
+
+    async fn compare_and_write_out_of_turn(
+        &self,
+        offset: u64,
+        expected: &[u8; SECTOR_BYTES],
+        new: &[u8; SECTOR_BYTES],
+    ) -> Result<Swap> {
+        self.swap(offset, expected, new, None).await
+    }
+}
+
+impl Initiator {
+    /// A compare-and-write. Given this handle's key, it waits for a turn.
+    async fn swap(
+        &self,
+        offset: u64,
+        expected: &[u8; SECTOR_BYTES],
+        new: &[u8; SECTOR_BYTES],
+        key: Option<u64>,
+    ) -> Result<Swap> {
         self.check_range(offset, SECTOR)?;
         self.count(|stats| stats.compare_and_writes += 1);
         let _step = Waiting::on(Step::DiskWrite);
         let cdb = Cdb::on_sectors(op::COMPARE_AND_WRITE, self.force(), offset / SECTOR, 1);
-        let swap = |old: &[u8]| self.submit(Request::writing(cdb, [old, new].concat().into()));
+        let swap = async |old: &[u8]| {
+            let request = Request::writing(cdb, [old, new].concat().into());
+            match key {
+                Some(key) => self.shared.session.0.swap_in_turn(key, request).await,
+                None => self.submit(request).await,
+            }
+        };
         let (mut attempts, mut was_made) = (Attempts::begin(&self.shared.session.0.lost_writes), false);
         let (mut may_be_made, began) = (false, allmend_env::now());
         loop {
@@ -278,9 +316,7 @@ impl Device for Initiator {
             Box::pin(attempts.again()).await?;
         }
     }
-}
 
-impl Initiator {
     pub(crate) fn counted_write(&self, offset: u64, data: Bytes) -> Request {
         let bytes = data.len() as u64;
         self.count(|stats| {

@@ -18,6 +18,7 @@
 //! sentinel            keeping the reservation through restarts of the disk and its controllers
 //! trials, settings    trying all that on a disk, before a volume relies on it
 //! race                whether two compare-and-writes of one sector can both win
+//! turns               keeping them apart ourselves, on a disk that does not
 //! drain_mark          telling fencers that this node waits for a write on a lost path
 //! connection, queue   one TCP stream, and whose turn it is there
 //! bulk                threads for file data: further sessions that only read, and a pump for writes
@@ -51,6 +52,7 @@ mod sentinel;
 mod session;
 mod settings;
 mod trials;
+mod turns;
 mod url;
 mod vendor;
 mod vetting;

@@ -19,6 +19,8 @@ use crate::{Result, keys};
 /// An allocation length could ask for 31 bytes more. But LIO may write 32 past it, which must stay within its 64 KiB.
 const STATUS_BYTES: usize = 0xffe0;
 const DESCRIPTOR_HEAD_BYTES: usize = 24;
+/// What the descriptor of a flag takes at most (see `turns`).
+const FLAG_BYTES_MAX: usize = 104;
 /// Two lists may differ because a registration came or went between them.
 const READINGS: usize = 3;
 const READING_PAUSE: Duration = Duration::from_secs(1);
@@ -83,14 +85,16 @@ impl Initiator {
         }
     }
 
-    /// Whether the list is so long that a fencer could not learn the names of `own_key`, and would need them.
+    /// Whether the list is so long that a fencer could not learn the names of `own_key` or of its flag, and would need them.
     pub(crate) async fn is_past_the_list(&self, own_key: u64) -> Result<bool> {
-        if !self.shared.session.0.vendor.get().waits_only_in_logins() {
+        let session = &self.shared.session.0;
+        if !session.vendor.get().waits_only_in_logins() {
             return Ok(false);
         }
         // A disk that names nobody lacks something else, which its trials say.
         let Listing { status, names_all } = self.list_in_search_of(own_key).await?;
-        Ok(!names_all && !parse(&status).is_empty())
+        let lacks_room_for_a_flag = session.has_turns() && status.len() + FLAG_BYTES_MAX > STATUS_BYTES;
+        Ok((!names_all && !parse(&status).is_empty()) || lacks_room_for_a_flag)
     }
 
     /// The answer to READ FULL STATUS. It is empty if there is none.

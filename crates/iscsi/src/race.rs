@@ -18,7 +18,8 @@ use crate::{Error, Result, SECTOR_BYTES, Swap};
 
 const NEED: &str = "a COMPARE AND WRITE that only one can win";
 const TWO_WON: &str = "Two have won at once, so two nodes could take one slot, and synced files could be lost. Linux's LIO is like \
-                       that once it has turned one away, until its machine restarts. Restart the target's machine";
+                       that once it has turned one away. Restart the target's machine. For a lasting cure on LIO, leave its vendor \
+                       as LIO-ORG and upgrade every node";
 
 const RACERS: usize = 4;
 /// So many rounds must have had one winner. Two swaps that may overlap need not.
@@ -62,7 +63,8 @@ async fn race(disk: &Initiator, offset: u64) -> Result<Verdict> {
 async fn count_winners(disk: &Initiator, offset: u64) -> Result<usize> {
     let session = disk.session();
     let present = disk.read(offset, SECTOR_BYTES).await?;
-    let racer = async |_| disk.compare_and_write(offset, &present.as_chunks().0[0], &noise()).await;
+    let racer =
+        async |_| disk.compare_and_write_out_of_turn(offset, &present.as_chunks().0[0], &noise()).await;
     let swaps = join_all((0..RACERS).map(racer)).await.into_iter().collect::<Result<Vec<_>>>()?;
     Ok(swaps.into_iter().filter(|swap| *swap == Swap::Done && disk.session() == session).count())
 }

@@ -36,14 +36,22 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 pub(crate) async fn end_sessions(session: &Rc<Session>, status: &[u8], victim: u64) -> bool {
     let listed: Rc<[_]> = parse(status).into();
     let of_victim = listed.iter().filter(|nexus| keys::family(nexus.key) == victim);
-    let takeovers = join_all(of_victim.map(|nexus| {
-        spawn(Takeover { session: session.clone(), listed: listed.clone(), nexus: nexus.clone() }.run())
-    }));
+    let takeovers =
+        join_all(of_victim.map(|nexus| spawn(end_session(session, listed.clone(), nexus.clone()))));
     if session.vendor.get() == Vendor::Allmend {
         pause_for(PATIENCE, takeovers).await;
         return true;
     }
     takeovers.await.into_iter().all(|has_ended| has_ended)
+}
+
+/// Ends the session of `nexus`. `listed` shows which of our paths leads to its target port. True once it has ended.
+pub(crate) fn end_session(
+    session: &Rc<Session>,
+    listed: Rc<[ListedNexus]>,
+    nexus: ListedNexus,
+) -> impl Future<Output = bool> + use<> {
+    Takeover { session: session.clone(), listed, nexus }.run()
 }
 
 /// The ending of one session of another node.

@@ -16,7 +16,7 @@ use crate::session::{Fence, Session};
 use crate::vendor::Vendor;
 use crate::wire::number;
 use crate::wire::scsi::action;
-use crate::{Error, Preempt, Result, keys, reinstate};
+use crate::{Error, Preempt, Result, keys, reinstate, turns};
 
 /// How long the other paths are given to be registered, once the first is.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -80,7 +80,13 @@ impl Fencing for Initiator {
     }
 
     async fn read_keys(&self) -> Result<Vec<u64>> {
-        Ok(self.list_keys().await?.into_iter().map(keys::family).collect())
+        Ok(self
+            .list_keys()
+            .await?
+            .into_iter()
+            .filter(|key| !turns::is_flag(*key))
+            .map(keys::family)
+            .collect())
     }
 
     async fn may_hide_a_write(&self, victim_key: u64) -> Result<bool> {

@@ -25,6 +25,7 @@ use crate::path::Path;
 use crate::queue::{Command, Effect, Lane, Reply, Request};
 use crate::registrar::Standing;
 use crate::reset::Resets;
+use crate::turns::Turns;
 use crate::vendor::Vendor;
 use crate::vetting::Heeded;
 use crate::wire::scsi::{Sense, sense_key, status};
@@ -90,6 +91,7 @@ pub(crate) struct Session {
     pub awaits_slow_witness: Cell<bool>,
     pub marker: Marker,
     pub resets: Resets,
+    pub turns: Turns,
     pub stats: RefCell<Stats>,
 }
 
@@ -97,6 +99,20 @@ impl Session {
     /// Queues the command at once. The future only waits for its end.
     pub fn submit(&self, lun: u64, lane: Lane, request: Request) -> impl Future<Output = Reply> + use<> {
         let (command, reply) = self.command(lun, lane, request);
+        self.route(command, Queueing::Last);
+        reply
+    }
+
+    /// Queues an urgent command that is sent only while `path` is a carrier in this `login`. Otherwise the result is
+    /// [`Error::Closed`], which unlike that of [`Self::ask`] comes only when the command can no longer take effect.
+    pub fn submit_in_login(
+        &self,
+        path: &Path,
+        login: u64,
+        request: Request,
+    ) -> impl Future<Output = Reply> + use<> {
+        let (mut command, reply) = self.command(self.lun(), Lane::Urgent, request);
+        command.bound_to = Some((path.number, login));
         self.route(command, Queueing::Last);
         reply
     }
@@ -178,7 +194,12 @@ impl Session {
             return command.finish(Err(error));
         }
         let carriers = self.carriers.borrow();
-        let path = if self.must_wait_for_a_witness(&command.request) {
+        let path = if let Some((number, login)) = command.bound_to {
+            match carriers.iter().find(|path| path.number == number && path.is_in_login(login)) {
+                None => return command.finish(Err(Error::Closed)),
+                path => path,
+            }
+        } else if self.must_wait_for_a_witness(&command.request) {
             None
         } else if command.lane == Lane::Urgent || carriers.len() < 2 {
             carriers.first()
@@ -261,6 +282,7 @@ impl Session {
 
     pub fn close(&self) {
         self.closed.set(true);
+        self.turns.close();
         self.update();
     }
 

@@ -112,6 +112,22 @@ impl Device for Luns {
         self.on(piece, true, async |lun| lun.compare_and_write(piece.offset, expected, new).await).await
     }
 
+    fn takes_turns(&self) -> bool {
+        self.first().takes_turns()
+    }
+
+    async fn compare_and_write_out_of_turn(
+        &self,
+        offset: u64,
+        expected: &[u8; SECTOR_BYTES],
+        new: &[u8; SECTOR_BYTES],
+    ) -> Result<Swap> {
+        match self.locate(offset, SECTOR_BYTES as u64)? {
+            None => self.first().compare_and_write_out_of_turn(offset, expected, new).await,
+            Some(_) => self.compare_and_write(offset, expected, new).await,
+        }
+    }
+
     async fn unmap(&self, offset: u64, len: u64) -> Result<()> {
         let Some(mut pieces) = self.locate(offset, len)? else {
             return self.first().unmap(offset, len).await;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use allmend_device::{Decoy, Login, OtherMachine};
 use allmend_env::timeout;
+use allmend_format::slot::Tenant;
 use async_trait::async_trait;
 use futures::FutureExt;
 
@@ -20,7 +21,19 @@ const MEMBERS_ASKED: usize = 3;
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Fails if two compare-and-writes of one sector both win. It must come before the claim of a slot, which is one of those.
+/// Where nodes take turns, it matters only beside one that does not.
 pub(crate) async fn try_swaps(me: &Registrant) -> Result<()> {
+    let may_swap_out_of_turn = |tenant: &Tenant| !tenant.fenced && !tenant.protocols.take_turns();
+    if me.disk.takes_turns()
+        && !me
+            .controls()
+            .await?
+            .iter()
+            .filter_map(|(_, control)| control.tenant.as_ref())
+            .any(may_swap_out_of_turn)
+    {
+        return Ok(());
+    }
     conclude(&[me.disk.try_swaps(me.superblock.scratch_offset()).await?])
 }
 

@@ -7,11 +7,11 @@
 //! The guardian *marks* the node's heartbeat, between learning of view *n* and writing view *n* + 1. A
 //! heartbeat before the mark has been counted out. The first one after it miscompares, and then the node
 //! needs a view later than *n* that trusts it. Either it writes *n* + 1 itself, or it finds itself void. So
-//! a guardian may pause at any line.
+//! a guardian may pause at any line. On a disk at which nodes take turns the mark is only a look, and the node goes by its clock.
 
 use std::cell::Cell;
 
-use allmend_env::{failpoint, reached, sleep_until};
+use allmend_env::{failpoint, now, reached, sleep_until};
 use allmend_format::NodeId;
 use allmend_format::view::{Roster, State};
 
@@ -54,6 +54,11 @@ pub(crate) async fn clear_self(node: &Node) -> Result<()> {
     let clear = |roster: &mut Roster| {
         if roster.state(*id) == Some(State::Void) {
             was_void.set(true);
+            // If some is left, this machine's clock has stood still, and no mark has said so.
+            if me.disk.takes_turns() && me.lease.end() > now() {
+                me.lease.doubt();
+                me.lease.cut_short();
+            }
             on_void.borrow().iter().for_each(|tell| tell());
         }
         let state = if is_leaving.get() { State::Leaving } else { State::Active };

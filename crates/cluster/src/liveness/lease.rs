@@ -67,6 +67,11 @@ impl Lease {
         self.last_beat_took.get()
     }
 
+    /// Whether the lease of the last heartbeat that succeeded still runs. Nobody can have counted that one out, or marked it.
+    pub fn is_last_beat_fresh(&self) -> bool {
+        now() < self.last_beat_allows.get()
+    }
+
     /// Notes that the heartbeat that was `sent` at that time has succeeded, and `allows` a lease until then.
     pub fn note_beat(&self, sent: Instant, allows: Instant) {
         if !self.is_over.get() {

@@ -96,13 +96,10 @@ fn on_lio_a_fence_waits_out_a_lost_portal_once() {
     });
 }
 
-/// Registers so many other initiators, whose names the disk lists before those of all nodes.
-async fn crowd_the_list(farm: &Farm, count: u64) {
+/// Registers so many other initiators. The disk lists by name, and theirs begin with `prefix`.
+async fn crowd_the_list(farm: &Farm, prefix: &str, count: u64) {
     for number in 0..count {
-        let options = Options {
-            initiator_name: format!("iqn.2026-01.org.aaaaaaa:node.{number:016x}"),
-            ..Options::default()
-        };
+        let options = Options { initiator_name: format!("{prefix}{number:016x}"), ..Options::default() };
         allmend_iscsi::connect(&farm.disk.url(), options).await.unwrap().register(1 + number).await.unwrap();
     }
 }
@@ -112,12 +109,19 @@ fn on_lio_a_victim_that_the_list_leaves_out_is_waited_out() {
     simulate(2, async || {
         let farm = mount(3, 1, lio).await;
         farm.disk.set_faults(Faults::default());
-        crowd_the_list(&farm, 720).await;
-        let victim = farm.node(0).me();
+        // They come between the victim and the other two.
+        let name = |index| {
+            let key = farm.node(index).disk().registered_key();
+            farm.disk.report().initiators.into_iter().find(|it| Some(it.key) == key).unwrap().name
+        };
+        let mut indexes = [0, 1, 2];
+        indexes.sort_by_key(|index| name(*index));
+        crowd_the_list(&farm, &format!("{}z", name(indexes[1])), 720).await;
+        let victim = farm.node(indexes[2]).me();
         hold_journal_write(&farm, victim, HELD_MS).await;
         farm.disk.set_faults(lio(farm.disk.faults()));
         farm.chatter.set(None);
-        farm.host(0).kill();
+        farm.host(indexes[2]).kill();
         sleep(ms(175_000)).await;
         assert!(farm.replays_of(victim).is_empty(), "nothing has shown that its writes have ended");
         until("it is gone", || farm.all_see(victim, None)).await;
@@ -129,7 +133,7 @@ fn on_lio_a_victim_that_the_list_leaves_out_is_waited_out() {
 fn on_lio_a_mount_that_the_list_would_leave_out_is_refused_unless_the_dead_can_make_room() {
     simulate(2, async || {
         let farm = Farm::format(16).await;
-        crowd_the_list(&farm, 704).await;
+        crowd_the_list(&farm, "iqn.2026-01.org.aaaaaaa:node.", 704).await;
         farm.disk.set_faults(lio(Faults::default()));
         let mut count = 0;
         let refusal = loop {

@@ -2,11 +2,20 @@
 
 use std::rc::Rc;
 
-use allmend_cluster::{Error, prove_can_fence, register_key};
+use allmend_cluster::{Error, Standing, prove_can_fence, register_key};
 use allmend_disk::Faults;
-use allmend_format::{SECTOR_BYTES, Slot};
+use allmend_env::sim::{self, Fault};
+use allmend_env::{random, sleep};
+use allmend_format::slot::Control;
+use allmend_format::{InSector, Protocols, SECTOR_BYTES, Slot};
 
-use crate::farm::{Farm, pick, simulate};
+use crate::farm::{Farm, ms, pick, simulate, trap, until};
+
+const TURN_STEPS: [&str; 3] = ["iscsi.turn.after_raise", "iscsi.turn.before_swaps", "iscsi.turn.after_swaps"];
+
+fn lio() -> Faults {
+    Faults { preempts_without_waiting: false, preempts_like_lio: true, ..appliance() }
+}
 
 /// LIO under another vendor's name.
 fn appliance() -> Faults {
@@ -83,5 +92,161 @@ fn no_mount_is_refused_on_a_correct_disk_that_loses_answers_and_caches_writes() 
         for mount in Vec::from_iter((0..8).map(|index| farm.mount(index))) {
             assert!(!matches!(mount.joined().await, Err(Error::CannotFence { .. })));
         }
+    });
+}
+
+async fn spoiled_lio(slots: u16, faults: Faults) -> Rc<Farm> {
+    let farm = format(slots, faults).await;
+    spoil(&farm, 16).await;
+    farm
+}
+
+#[test]
+fn on_a_spoiled_lio_nodes_that_start_together_share_no_slot_and_agree_on_each_view() {
+    let reached = simulate(8, async || {
+        let farm = spoiled_lio(32, lio()).await;
+        for _ in 0..3 {
+            farm.mount_all(0..16).await;
+            (0..16).for_each(|index| match random() % 2 {
+                0 => farm.host(index).kill(),
+                _ => farm.latest(index).begin_unmount(),
+            });
+            until("all have ended", || (0..16).all(|index| farm.latest(index).has_ended())).await;
+        }
+        farm.mount_all(0..2).await;
+        farm.check_nothing_leaks().await;
+    });
+    assert!(reached.contains_key("two flags were raised at once"));
+}
+
+#[test]
+fn sixty_four_start_together_there_and_lose_half_with_no_false_fence() {
+    simulate(2, async || {
+        let farm = spoiled_lio(64, Faults { latency_us: 1000, ..lio() }).await;
+        farm.chatter.set(Some(ms(500)));
+        farm.mount_all(0..64).await;
+        (0..32).for_each(|index| farm.host(index).kill());
+        let took = farm.settle().await;
+        assert!(took < ms(5000), "it took {took:?}");
+        assert_eq!((farm.members().len(), farm.replays.borrow().len()), (32, 32));
+    });
+}
+
+#[test]
+fn a_node_that_dies_or_pauses_in_its_turn_holds_up_nobody_for_long() {
+    let reached = simulate(24, async || {
+        let farm = spoiled_lio(8, lio()).await;
+        farm.mount_all(0..3).await;
+        let caught = trap(pick(&TURN_STEPS), pick(&[Fault::Kill, Fault::Pause]));
+        farm.mount(3);
+        until("it is caught", || caught.get().is_some()).await;
+        let began = sim::elapsed();
+        farm.mount(4).joined().await.unwrap();
+        assert!(sim::elapsed() - began < ms(1500));
+        farm.host(3).resume();
+        sleep(ms(3000)).await;
+        farm.check_nothing_leaks().await;
+    });
+    assert!(reached.contains_key("a flag was struck") && reached.contains_key("a swap lost its turn"));
+}
+
+/// Each counts up a sector by swaps, while the disk holds some of those and ends connections, and the others pause and die.
+#[test]
+fn counting_by_swaps_there_never_has_two_winners() {
+    const COUNTER: u64 = 1 << 39;
+    let reached = simulate(24, async || {
+        let held = Faults {
+            unabortable_writes: true,
+            late_writes_ms: 1000,
+            spike_rate: 0.02,
+            spike_ms: 900,
+            lost_answer_rate: 0.01,
+            ..lio()
+        };
+        let farm = spoiled_lio(2, held).await;
+        let won = Rc::new(std::cell::RefCell::new(std::collections::BTreeSet::new()));
+        let start = |index| {
+            let (host, farm, won) = (farm.host(index), farm.clone(), won.clone());
+            host.spawn(async move {
+                let disk = farm.connect().await;
+                register_key(&disk, farm.timing.get()).await.unwrap();
+                loop {
+                    let old = disk.read(COUNTER, SECTOR_BYTES).await.unwrap().as_chunks().0[0];
+                    let (count, mut new) = (u64::from_le_bytes(old.as_chunks().0[0]), old);
+                    new[..16].copy_from_slice([count + 1, random()].map(u64::to_le_bytes).as_flattened());
+                    if disk.compare_and_write(COUNTER, &old, &new).await == Ok(allmend_iscsi::Swap::Done) {
+                        assert!(won.borrow_mut().insert(count), "two have counted on from {count}");
+                    }
+                    sleep(ms(random() % 20)).await;
+                }
+            })
+        };
+        (0..4).for_each(|index| drop(start(index)));
+        for _ in 0..30 {
+            let index = random() as usize % 4;
+            farm.host(index).pause();
+            sleep(ms(random() % 1000)).await;
+            farm.host(index).resume();
+            if random().is_multiple_of(3) {
+                farm.host(index).kill();
+                drop(start(index));
+            }
+        }
+        assert!(won.borrow().len() > 50, "only {} swaps have won", won.borrow().len());
+    });
+    assert!(reached.contains_key("a flag was struck"));
+}
+
+#[test]
+fn idle_nodes_send_lio_no_swap_and_keep_their_leases_though_it_is_slow() {
+    simulate(2, async || {
+        let farm = format(16, Faults { latency_us: 300, ..lio() }).await;
+        farm.mount_all(0..16).await;
+        farm.disk.set_faults(Faults { latency_us: 15_000, ..farm.disk.faults() });
+        let lapses = || (0..16).map(|index| farm.node(index).stats().lease_lapses).sum::<u64>();
+        let before = (farm.disk.counters().compare_and_writes, lapses(), farm.node(0).view().number);
+        sleep(ms(10_000)).await;
+        assert_eq!((farm.disk.counters().compare_and_writes, lapses(), farm.node(0).view().number), before);
+    });
+}
+
+#[test]
+fn a_paused_node_is_declared_void_there_with_no_mark_and_comes_back() {
+    let reached = simulate(32, async || {
+        let farm = spoiled_lio(4, lio()).await;
+        farm.mount_all(0..3).await;
+        let (node, caught) = (farm.node(0).me(), trap("cluster.void.before_view", Fault::Pause));
+        farm.host(0).pause();
+        until("its guardian has looked", || caught.get().is_some()).await;
+        // Either it beats again between that look and the guardian's view, or only afterwards.
+        let guardian = caught.get().unwrap();
+        if pick(&[false, true]) {
+            farm.host(0).resume();
+            sleep(std::time::Duration::from_micros(random() % 20_000)).await;
+            guardian.resume();
+        } else {
+            guardian.resume();
+            until("it is void", || farm.all_see(node, Some(Standing::Void))).await;
+            farm.host(0).resume();
+        }
+        sleep(ms(1000)).await;
+        farm.settle().await;
+        let back = farm.node(0);
+        farm.host(0).spawn(async move { back.lease().await.unwrap() }).await;
+        assert_eq!(farm.members().len(), 3);
+    });
+    assert!(reached.contains_key("a void node came back"));
+}
+
+#[test]
+fn beside_a_node_that_takes_no_turns_a_spoiled_lio_is_still_refused() {
+    simulate(4, async || {
+        let farm = spoiled_lio(4, lio()).await;
+        farm.mount_all([0]).await;
+        let slot = farm.node(0).me().slot;
+        let mut control: Control = farm.control(slot);
+        control.tenant.as_mut().unwrap().protocols = Protocols { oldest: 8, newest: 12 };
+        farm.disk.poke(farm.superblock.control_offset(slot), &control.encode(farm.superblock.volume, slot.0));
+        assert!(matches!(farm.refusal(1).await, Error::CannotFence { .. }));
     });
 }
