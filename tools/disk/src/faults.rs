@@ -293,7 +293,9 @@ impl Faults {
     pub fn with_weak_fence(self, seed: u64, controllers: u16) -> Faults {
         match (seed % 32, controllers) {
             // With more, a failover would last for minutes.
-            (7 | 9, 1) => Faults { preempts_like_lio: true, restarts_like_lio: true, ..self },
+            (7 | 9, 1) => {
+                Faults { preempts_like_lio: true, restarts_like_lio: true, swaps_like_lio: true, ..self }
+            }
             (7, _) => Faults { restores_older_keys: true, ..self },
             (9 | 13, _) => {
                 Faults { preempts_without_waiting: true, refuses_takeovers: seed % 64 >= 32, ..self }

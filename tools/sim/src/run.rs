@@ -140,6 +140,13 @@ async fn live(farm: &Rc<Farm>) {
     let plan = Plan { slots: Some(farm.scenario.slots), journal_bytes: Some(4 * MIB) };
     farm.make_volume(plan).await;
     farm.disks().for_each(|disk| disk.set_faults(farm.scenario.calm_disk.clone()));
+    if farm.scenario.calm_disk.swaps_like_lio {
+        // Each that is turned away lets one more run at once.
+        let stranger = farm.connect_in_calm("iqn.2027-01.sim:stranger").await;
+        for _ in 0..4 {
+            stranger.compare_and_write(512, &[1; 512], &[1; 512]).await.expect_err("it has no key");
+        }
+    }
     for host in &farm.hosts {
         spawn(mount::supervise(farm.clone(), *host));
     }
