@@ -155,6 +155,9 @@ impl Connection {
                     inbox.take().inspect_err(|refused| self.answers.reject(refused.0))?
                 {
                     let header = pdu.header;
+                    if let Some(session) = &self.session {
+                        session.take_in(pdu.data.len()).await;
+                    }
                     self.receive(pdu).inspect_err(|_| self.answers.reject(header))?;
                 } else {
                     break;

@@ -39,6 +39,9 @@ pub struct Faults {
     /// The disk begins no more commands than this in a second. The others queue, in the order in which they came.
     // Off, since it only slows the disk. Turn it on to measure an overload. See `journal/bugs/overload-collapsed-into-repeated-reads.md`.
     pub commands_per_s: u32,
+    /// Each connection takes in no more bytes than this in a second. Whatever is sent behind them waits, a ping too.
+    // Off, since it only slows the disk. Turn it on to test a full link. See `journal/bugs/a-full-link-saved-nothing.md`.
+    pub link_bytes_per_s: u32,
     /// Added to every command.
     pub latency_us: u32,
     /// Up to this much more, at random, which also reorders commands.
@@ -207,6 +210,7 @@ impl Default for Faults {
             write_cache_us: 0,
             torn_read_rate: 0.0,
             commands_per_s: 0,
+            link_bytes_per_s: 0,
             latency_us: 0,
             jitter_us: 0,
             spike_rate: 0.0,

@@ -560,3 +560,13 @@ fn a_draining_path_carries_preemptions_and_goes_on_after_one_that_finds_no_key()
         in_doubt.await.unwrap();
     });
 }
+
+#[test]
+fn a_write_gets_through_a_link_so_full_that_each_path_is_first_taken_for_silent() {
+    simulate(4, async || {
+        let array = new_array(2, Faults { link_bytes_per_s: 25_000, ..Faults::default() });
+        let disk = registered(&array, WRITER).await;
+        let write = allmend_env::timeout(ms(20_000), disk.write(0, filled(1, 1 << 16))).await;
+        assert_eq!(write, Ok(Ok(())), "it was sent again and again");
+    });
+}

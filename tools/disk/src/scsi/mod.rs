@@ -132,6 +132,14 @@ impl Session {
         Ok(Done::default())
     }
 
+    /// Waits for as long as so many `bytes` take on a narrow link.
+    pub async fn take_in(&self, bytes: usize) {
+        pause(
+            Duration::from_secs(bytes as u64).checked_div(self.faults().link_bytes_per_s).unwrap_or_default(),
+        )
+        .await;
+    }
+
     pub fn keeps_quiet_about(&self, outcome: &Outcome) -> bool {
         matches!(outcome, Err(Failure::Aborted)) && self.faults().silent_aborts
     }
