@@ -29,6 +29,13 @@ pub(crate) struct Refusals {
     singled_out: Duration,
 }
 
+impl Command {
+    /// How long ago the disk first turned it away.
+    pub fn refused_for(&self) -> Duration {
+        self.refusals.as_ref().map_or(Duration::ZERO, |refusals| refusals.first.elapsed())
+    }
+}
+
 impl Session {
     /// Whether to go on with a `command` that has had all its tries. LIO has one `sense` for a bad sector and for storage that
     /// is away, so that counts only once the disk has served another command. Without a key there are no heartbeats to show it.

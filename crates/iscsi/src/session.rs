@@ -32,8 +32,12 @@ use crate::wire::scsi::{Sense, sense_key, status};
 use crate::{Error, Stats, keys};
 
 const BUSY_PAUSE: Duration = Duration::from_millis(5);
-/// That pause doubles while the disk keeps turning a command away, up to 320 ms. A heartbeat can wait so long.
+/// That pause doubles while the disk keeps turning a command away, up to 320 ms.
 const BUSY_DOUBLINGS_MAX: u32 = 6;
+/// A place in a full queue goes to whoever asks next. So heartbeats and their like ask far more often than other commands,
+/// until it looks like an outage.
+const HURRIED_PAUSE: Duration = Duration::from_millis(1);
+const HURRY_MAX: Duration = Duration::from_secs(2);
 const NOT_READY_PAUSE: Duration = Duration::from_millis(100);
 /// An I/O error is final after this many attempts, which take about an eighth of a second.
 const FAILURES_MAX: u32 = 7;
@@ -306,6 +310,7 @@ impl Session {
                 return command.finish(Ok(data));
             }
             (status::RESERVATION_CONFLICT, _) => return self.meet_conflict(path, command),
+            (status::TASK_SET_FULL | status::BUSY, _) if self.may_hurry(&command) => HURRIED_PAUSE,
             (status::TASK_SET_FULL, _) => BUSY_PAUSE,
             (status::BUSY, _) => back_off(&mut command),
             (status::TASK_ABORTED, _) | (_, sense_key::ABORTED_COMMAND) => {
@@ -353,6 +358,13 @@ impl Session {
             Some(error) => command.finish(Err(error)),
             None => self.reissue_after(pause, path, command),
         }
+    }
+
+    /// Commits are urgent too, but they are what fills the queue.
+    fn may_hurry(&self, command: &Command) -> bool {
+        command.lane == Lane::Urgent
+            && !self.is_plain_write(&command.request)
+            && command.refused_for() < HURRY_MAX
     }
 
     /// The disk has answered `command` with the `sense` of an earlier write, and has not run it.

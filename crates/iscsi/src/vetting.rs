@@ -173,14 +173,19 @@ impl Session {
     }
 
     pub fn must_wait_for_a_witness(&self, request: &Request) -> bool {
-        let is_to_a_quick_witness = |cdb: Cdb| {
+        self.awaits_slow_witness.get() && self.is_plain_write(request)
+    }
+
+    /// Whether it is an UNMAP, or a write other than a heartbeat, whose sector is that of a witness which is not slow.
+    pub fn is_plain_write(&self, request: &Request) -> bool {
+        let is_heartbeat = |cdb: Cdb| {
             let is_there =
                 |it: Rc<Witness>| !it.may_be_slow && it.offset.get() == cdb.field(2, 8) * SECTOR_BYTES as u64;
             cdb.field(10, 4) == 1 && self.witnesses.borrow().iter().filter_map(Heeded::upgrade).any(is_there)
         };
-        let is_plain_write =
-            |cdb: Cdb| cdb.op() == op::UNMAP || (cdb.op() == op::WRITE_16 && !is_to_a_quick_witness(cdb));
-        self.awaits_slow_witness.get() && request.cdb.is_some_and(is_plain_write)
+        request
+            .cdb
+            .is_some_and(|cdb| cdb.op() == op::UNMAP || (cdb.op() == op::WRITE_16 && !is_heartbeat(cdb)))
     }
 }
 

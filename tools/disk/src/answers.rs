@@ -90,6 +90,7 @@ impl Answers {
         let (status, sense) = match outcome {
             Ok(done) => return self.succeed(command, done),
             Err(Failure::Conflict) => (status::RESERVATION_CONFLICT, None),
+            Err(Failure::Full(status)) => (status, None),
             Err(Failure::Aborted) => (status::TASK_ABORTED, None),
             Err(Failure::Check(sense, culprit)) => (status::CHECK_CONDITION, Some(sense.encode(culprit))),
             Err(Failure::Host(sense)) => (status::CHECK_CONDITION, Some(sense.encode(None))),

@@ -39,6 +39,10 @@ pub struct Faults {
     /// The disk begins no more commands than this in a second. The others queue, in the order in which they came.
     // Off, since it only slows the disk. Turn it on to measure an overload. See `journal/bugs/overload-collapsed-into-repeated-reads.md`.
     pub commands_per_s: u32,
+    /// The disk has room for so many commands of all initiators. It answers a further one with TASK SET FULL, or with BUSY
+    /// if its session has none there.
+    // Off, since it only slows the disk. Turn it on to test an overload. See `journal/bugs/a-full-queue-turned-heartbeats-away.md`.
+    pub queue_depth: u32,
     /// Each connection takes in no more bytes than this in a second. Whatever is sent behind them waits, a ping too.
     // Off, since it only slows the disk. Turn it on to test a full link. See `journal/bugs/a-full-link-saved-nothing.md`.
     pub link_bytes_per_s: u32,
@@ -210,6 +214,7 @@ impl Default for Faults {
             write_cache_us: 0,
             torn_read_rate: 0.0,
             commands_per_s: 0,
+            queue_depth: 0,
             link_bytes_per_s: 0,
             latency_us: 0,
             jitter_us: 0,

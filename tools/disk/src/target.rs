@@ -41,6 +41,8 @@ pub(crate) struct Target {
     pub protocol_errors: AtomicU64,
     /// See [`Faults::swaps_like_lio`].
     pub swaps_at_once: Semaphore,
+    /// Each command has a clone of this, while [`Faults::queue_depth`] is set.
+    pub queued: Arc<()>,
     /// Held through a whole change of reservations, its sync included; `ports` never is.
     changing: Mutex<()>,
     ports: Mutex<Ports>,
@@ -92,6 +94,7 @@ impl Target {
             is_chap_optional: false,
             protocol_errors: AtomicU64::new(0),
             swaps_at_once: Semaphore::new(1),
+            queued: Arc::default(),
             changing: Mutex::default(),
             ports: Mutex::new(Ports {
                 reservations: Arc::new(reservations),

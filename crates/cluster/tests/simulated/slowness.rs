@@ -196,3 +196,28 @@ fn an_overloaded_disk_that_serves_one_node_worse_than_the_rest_gets_nobody_fence
         assert_eq!(farm.members().len(), 4);
     });
 }
+
+#[test]
+fn a_queue_that_others_keep_full_costs_no_idle_node_its_lease() {
+    simulate(2, async || {
+        let farm = Farm::start(8, 8).await;
+        farm.chatter.set(None);
+        farm.disk.set_faults(Faults {
+            queue_depth: 16,
+            latency_us: 15_000,
+            jitter_us: 10_000,
+            ..Faults::default()
+        });
+        for lane in 0..64 {
+            // As commits do.
+            let disk = farm.node(lane % 4).disk().urgent();
+            farm.host(lane % 4).spawn(async move {
+                while disk.write((1 << 39) + lane as u64 * 4096, vec![1; 4096].into()).await.is_ok() {}
+            });
+        }
+        let view = farm.node(0).view().number;
+        sleep(ms(20_000)).await;
+        let lapses: u64 = (4..8).map(|index| farm.node(index).stats().lease_lapses).sum();
+        assert_eq!((lapses, farm.node(0).view().number), (0, view));
+    });
+}

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use allmend_iscsi::wire::pdu::Header;
-use allmend_iscsi::wire::scsi::{Cdb, Sense, action, op};
+use allmend_iscsi::wire::scsi::{Cdb, Sense, action, op, status};
 use bytes::Bytes;
 use tokio::sync::oneshot;
 
@@ -59,6 +59,8 @@ pub(crate) enum Failure {
     /// The host's own storage failed.
     Host(Sense),
     Conflict,
+    /// There is no room for it, which this status says.
+    Full(u8),
     Aborted,
 }
 
@@ -89,6 +91,8 @@ pub(crate) struct Session {
     reported_host_error: Cell<bool>,
     /// Whether the next flush has a lost write to tell of.
     has_lost_a_write: Cell<bool>,
+    /// This session's share of [`Target::queued`].
+    queued: Rc<()>,
 }
 
 impl Session {
@@ -109,6 +113,7 @@ impl Session {
             faults: RefCell::new((target.faults_version(), Rc::new(target.faults()))),
             reported_host_error: Cell::new(false),
             has_lost_a_write: Cell::new(false),
+            queued: Rc::default(),
         };
         (Rc::new(session), hung_up)
     }
@@ -173,6 +178,7 @@ pub(crate) struct Task {
 
 impl Task {
     pub async fn execute(self, data: Bytes) -> Outcome {
+        let _place = self.take_place()?;
         self.sit_out_stall().await;
         let queue = self.session.target.take_turn(self.faults.commands_per_s);
         if !queue.is_zero() {
@@ -273,6 +279,20 @@ impl Task {
 
     fn check(&self, needed: Access) -> Result<(), Failure> {
         self.session.nexus.check(self.ticket, needed)
+    }
+
+    /// Counts this command among those in a queue of limited depth, until the result is dropped.
+    fn take_place(&self) -> Result<Option<(Arc<()>, Rc<()>)>, Failure> {
+        let (all, own) = (&self.session.target.queued, &self.session.queued);
+        match self.faults.queue_depth as usize {
+            0 => Ok(None),
+            depth if Arc::strong_count(all) <= depth => Ok(Some((all.clone(), own.clone()))),
+            _ => Err(Failure::Full(if Rc::strong_count(own) > 1 {
+                status::TASK_SET_FULL
+            } else {
+                status::BUSY
+            })),
+        }
     }
 
     async fn sit_out_stall(&self) {
