@@ -62,7 +62,15 @@ Other disks keep the old way: there one command does all this.
 
 `tools/models/check-turns` takes 22 s of a core. It checks the turns for two and three nodes, and the heartbeats beside a new and an old guardian. It catches ten planted mistakes. Liveness is left to the simulator (`crates/cluster/tests/simulated/weak_swaps.rs`).
 
-FIGURES
+There, a node without the turns, the second look, the striker's login or the doubt after a late heartbeat each fails a test.
+
+On the real LIO of Linux 6.1, in an emulated guest on a busy machine, one run each:
+
+| | |
+|---|---|
+| Three nodes of 0.2.0 on a target that its `mkfs` had spoiled, reloaded one by one | The first two raised the alert. A fresh mount was refused before, and worked afterwards. |
+| Then eight nodes started together six times, with kills and pauses | No slot was shared, none of 306 synced files was lost, and `fsck` was clean. The last had mounted after 1.8 to 5.4 s, and once after 13 s. |
+| A small save among 8 idle nodes, at 30 ms a write | 134 ms |
 
 ## What it costs, on LIO only
 

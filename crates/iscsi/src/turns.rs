@@ -25,7 +25,6 @@ use crate::aside::Aside;
 use crate::listing::{self, ListedNexus};
 use crate::path::Path;
 use crate::queue::{Lane, Reply, Request};
-use crate::registrar::Standing;
 use crate::session::Session;
 use crate::vendor::Vendor;
 use crate::wire::scsi::Sense;
@@ -109,7 +108,7 @@ impl Session {
     /// Whether this session does. With a name that was given, an access list may refuse the flag's.
     pub fn takes_turns(&self) -> bool {
         self.has_turns()
-            && *self.standing.borrow() == Standing::Registered
+            && self.standing.borrow().needs_admission()
             && self.paths.borrow().iter().all(|path| path.portal.options().has_fresh_name())
     }
 
