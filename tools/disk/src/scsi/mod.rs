@@ -282,7 +282,7 @@ impl Task {
     }
 
     /// Counts this command among those in a queue of limited depth, until the result is dropped.
-    fn take_place(&self) -> Result<Option<(Arc<()>, Rc<()>)>, Failure> {
+    fn take_place(&self) -> Result<Option<impl Sized + use<>>, Failure> {
         let (all, own) = (&self.session.target.queued, &self.session.queued);
         match self.faults.queue_depth as usize {
             0 => Ok(None),
