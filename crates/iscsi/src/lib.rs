@@ -14,8 +14,11 @@
 //! path, identity      logging in again and again, and checking what answers
 //! login, negotiation  one login
 //! reinstate, vendor   ending another node's sessions, and what else proves that its writes have ended
+//! listing             learning the names of those sessions, from a list that may be cut short
 //! sentinel            keeping the reservation through restarts of the disk and its controllers
 //! trials, settings    trying all that on a disk, before a volume relies on it
+//! race                whether two compare-and-writes of one sector can both win
+//! turns               keeping them apart ourselves, on a disk that does not
 //! drain_mark          telling fencers that this node waits for a write on a lost path
 //! connection, queue   one TCP stream, and whose turn it is there
 //! bulk                threads for file data: further sessions that only read, and a pump for writes
@@ -31,12 +34,14 @@ mod disk;
 mod drain_mark;
 mod identity;
 mod keys;
+mod listing;
 mod login;
 mod lost_writes;
 mod negotiation;
 mod path;
 mod probe;
 mod queue;
+mod race;
 mod read_back;
 mod refusals;
 mod registrar;
@@ -47,6 +52,7 @@ mod sentinel;
 mod session;
 mod settings;
 mod trials;
+mod turns;
 mod url;
 mod vendor;
 mod vetting;
