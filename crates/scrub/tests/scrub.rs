@@ -205,6 +205,7 @@ fn the_files_and_pages_that_have_no_name_are_checked() {
         let fs = specimen.mount().await.unwrap();
         let keep_all = allmend_fs::PolicyChange { keep_seconds: None, min_age_seconds: Some(0) };
         fs.enable_trash(fs.root(), keep_all).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
         fs.unlink(specimen.file("/frames"), b"first").await.unwrap();
         sleep(Duration::from_secs(5)).await;
         assert_eq!(found(&scrub(&fs, fs.root()).await), []);
@@ -312,6 +313,7 @@ fn a_flipped_bit_or_an_unreadable_sector_of_any_kind_is_found_by_both_tools() {
                 let fs = specimen.mount().await.unwrap();
                 let keep_all = allmend_fs::PolicyChange { keep_seconds: None, min_age_seconds: Some(0) };
                 fs.enable_trash(fs.root(), keep_all).await.unwrap();
+                sleep(Duration::from_secs(5)).await;
                 fs.unlink(specimen.file("/frames"), b"first").await.unwrap();
                 sleep(Duration::from_secs(5)).await;
                 let walk = scrub(&fs, fs.root()).await;
