@@ -188,7 +188,7 @@ fn a_change_of_size() {
     ];
     let cases = [SMALL, LARGE]
         .into_iter()
-        .flat_map(|file| calls.clone().map(|it| case(&[file.clone()], it, later())));
+        .flat_map(|file| calls.clone().map(|it| case(std::slice::from_ref(&file), it, later())));
     let frozen = case(&[LARGE], Set("a/f", Size(60_000)), Chattr("a/f", IMMUTABLE));
     check(OF_A_FILE, cases.chain([frozen]));
 }

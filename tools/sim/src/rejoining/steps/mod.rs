@@ -91,7 +91,7 @@ pub fn run(case: &Case, scene: Scene, plant: Option<Bug>) -> BTreeMap<&'static s
         }
         let mut attempt = async |step, has_rival| {
             let number: u32 = numbers.next().expect("they are few");
-            if number % REST_EVERY == 0 {
+            if number.is_multiple_of(REST_EVERY) {
                 sleep(REST).await;
             }
             Trial { seats: &hall.seats, top: format!("trial{number}"), case, scene, step, has_rival }
