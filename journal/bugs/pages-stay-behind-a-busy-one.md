@@ -41,7 +41,7 @@ One that uses the page cache drops only the pages that nobody uses. If any is le
 
 A mapping whose descriptor is closed has none to borrow. Unless its inode was seen without pages, whoever has it in `/proc/PID/maps` is killed (`rejoin/jobs/mappers.rs`). The search is repeated for processes that start meanwhile.
 
-At first the node guessed instead. It noted who had opened and who had closed each descriptor, and killed their groups and descendants. That missed [some daemons](#what-was-left), killed jobs that had only read, and cost two system calls at each `open`. It has been taken out.
+At first the node guessed instead. It noted who had opened and who had closed each descriptor, and killed their groups and descendants. That missed [some daemons](#what-was-left), killed jobs that had only read, and cost two system calls at each `open`. A tester (a model) also found that it missed every mapping from before an upgrade. It has been taken out.
 
 If the connection ends before the watchdog has dropped the pages of a paused or dead node, it starts the same work in a process of its own (`watchdog/evictor.rs`). So `kill -9` of a node, with `umount -f` at once, can kill a job that
 has a file open. The tests' rig does just that to end a farm, and so now kills the watchdogs too.

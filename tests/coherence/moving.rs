@@ -566,6 +566,23 @@ fn a_job_works_on_in_a_directory_that_its_node_has_yet_to_follow() {
 }
 
 #[test]
+fn so_do_calls_on_the_descriptor_of_that_directory() {
+    let farm = Farm::new(2);
+    pass_over_others(&farm);
+    farm.shell("cd 0; mkdir -p old/dir new");
+    let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
+    node.set_failpoints("fuse.follow.begin hold");
+    rename(&farm, "old/dir", "new/dir");
+    assert_eq!(sys::fsetxattr(&dir, "user.shot", b"1", sys::XattrFlags::empty()), Ok(()));
+    assert_eq!(sys::fgetxattr(&dir, "user.shot", &mut [0; 9]), Ok(1));
+    assert_eq!(sys::fremovexattr(&dir, "user.shot"), Ok(()));
+    assert_eq!(sys::fchmod(&dir, Mode::RWXU), Ok(()));
+    node.set_failpoints("");
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
 fn a_new_directory_in_a_moved_one_is_found_by_its_path_while_a_rename_keeps_both_dentries_in_place() {
     let farm = Farm::new(2);
     pass_over_others(&farm);

@@ -11,6 +11,18 @@ const PIECE_BYTES: u64 = 4096;
 /// No pointer is below this (`vm.mmap_min_addr`). The number of `fstat` is that of an `open` by `int 0x80`.
 const ADDRESS_MIN: u64 = 4096;
 
+/// These walk no path, and the kernel gives them no second try.
+const BY_DESCRIPTOR: [libc::c_long; 8] = [
+    libc::SYS_fstat,
+    libc::SYS_fchdir,
+    libc::SYS_fgetxattr,
+    libc::SYS_fsetxattr,
+    libc::SYS_flistxattr,
+    libc::SYS_fremovexattr,
+    libc::SYS_fchmod,
+    libc::SYS_fchown,
+];
+
 /// From Linux 6.6.
 const SYS_FCHMODAT2: libc::c_long = 452;
 
@@ -40,7 +52,7 @@ pub fn purpose(thread: u32) -> Purpose {
         libc::SYS_truncate | libc::SYS_listxattr | libc::SYS_llistxattr => other(&[0]),
         libc::SYS_linkat => other(&[1, 3]),
         libc::SYS_symlinkat => other(&[2]),
-        libc::SYS_fstat | libc::SYS_fchdir if arguments[0] < ADDRESS_MIN => other(&[]),
+        _ if BY_DESCRIPTOR.contains(&number) && arguments[0] < ADDRESS_MIN => other(&[]),
         #[cfg(target_arch = "x86_64")]
         libc::SYS_open | libc::SYS_stat | libc::SYS_lstat | libc::SYS_access | libc::SYS_readlink => look(0),
         #[cfg(target_arch = "x86_64")]
