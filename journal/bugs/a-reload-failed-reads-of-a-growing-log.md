@@ -18,6 +18,8 @@ A successor fails the waiting reads of a file that has grown, unless [every exte
 Without a name, the members say whether any node has died in the last minute. And a node that leaves first tells the others of its killed and its waiting extenders, so its leave counts for nothing else (`fs/src/data/abandoned.rs`).
 It seldom has any, and then sends nothing. A message at every leave would be a million when 1,024 nodes unmount.
 
+Another fix was built: a leaver waits until the waits of its killed extenders have ended, which needs no message. But it took a node that vanished between two views for one that had left, and an unmount waited for silent nodes.
+
 ## Cost
 
 A node that has something to tell waits for each member's answer, or its fence. The question has another form, within protocol 13. A node of an older release that leaves is believed, as it was then.

@@ -26,6 +26,7 @@ mod admin;
 mod advisory;
 mod attr;
 mod blocks;
+mod certainty;
 mod chown_notice;
 mod data;
 mod durability;
@@ -83,6 +84,7 @@ pub use allmend_format::inode::{FileFlags, FileKind, Time};
 pub use allmend_format::{FileId, Plan};
 pub use allmend_journal::Ticket;
 pub use allmend_locks::{Mode, Pin};
+pub use certainty::Partial;
 pub use data::{CachedReader, Filled, Growth, Handle, Presence, joined};
 pub use durability::{Commit, Unconfirmed};
 pub use error::{Error, Lack, Result, VolumeError};
@@ -95,7 +97,7 @@ pub use mkfs::{
     find_occupant, mkfs, mkfs_for, mkfs_on, read_either_place, read_superblock, refuse_silent_nodes,
 };
 pub use mount::Config;
-pub use names::{Bookmark, FileRename, LINKS_MAX, NewName, Place, Turn};
+pub use names::{Bookmark, CREATE_TRIES_MAX, FileRename, LINKS_MAX, NewName, Place, Turn};
 pub use permissions::{
     ANY_GROUP, Caller, Capability, EXECUTE, Permissions, READ, Root, TO_APPEND, User, WRITE,
 };

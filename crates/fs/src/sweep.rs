@@ -28,6 +28,10 @@ impl space::Files for Fs {
         Box::pin(self.call_in_trash(blocks))
     }
 
+    fn has_read_quotas(&self) -> LocalBoxFuture<'_, bool> {
+        Box::pin(async { self.read_quotas().await.is_ok_and(|table| table.version != 0) })
+    }
+
     fn prepare_sweep(&self, orphans: Vec<FileId>) -> LocalBoxFuture<'_, env::Instant> {
         Box::pin(async move {
             self.find_holders(orphans).await;
@@ -57,6 +61,11 @@ impl Fs {
         if self.journal.never_home(file.block()) && !self.may_be_known_elsewhere(file) {
             self.orphans.end_grace(file);
         }
+        // The sweep may have found it in use, if only by a removal that was slow to return. A quota must not go by that.
+        let fields = self.inodes.borrow().get(&file).map(|inode| inode.fields());
+        if let Some(fields) = fields.filter(|fields| fields.links == 0 && self.ledger.borrow().lists(file)) {
+            self.quotas.expect_freeing(file, &fields);
+        }
     }
 
     /// Trims the file, unlists it or deletes it, as far as one transaction goes.
@@ -65,6 +74,7 @@ impl Fs {
         let (file, fields) = (locked.id, locked.fields());
         let space = Reservation::empty(&self.pool);
         let mut edit = Edit::new(self, locked, &space);
+        edit.is_owed = self.ledger.borrow().is_overfull();
         let (mut access, mut last) = (None, None);
         if fields.has(Flag::Trimming) {
             edit.finish_trimming(locked).await?;

@@ -25,14 +25,19 @@ use crate::path::Path;
 use crate::queue::{Command, Effect, Lane, Reply, Request};
 use crate::registrar::Standing;
 use crate::reset::Resets;
+use crate::turns::Turns;
 use crate::vendor::Vendor;
 use crate::vetting::Heeded;
 use crate::wire::scsi::{Sense, sense_key, status};
 use crate::{Error, Stats, keys};
 
 const BUSY_PAUSE: Duration = Duration::from_millis(5);
-/// That pause doubles while the disk keeps turning a command away, up to 320 ms. A heartbeat can wait so long.
+/// That pause doubles while the disk keeps turning a command away, up to 320 ms.
 const BUSY_DOUBLINGS_MAX: u32 = 6;
+/// A place in a full queue goes to whoever asks next. So heartbeats and their like ask far more often than other commands,
+/// until it looks like an outage.
+const HURRIED_PAUSE: Duration = Duration::from_millis(1);
+const HURRY_MAX: Duration = Duration::from_secs(2);
 const NOT_READY_PAUSE: Duration = Duration::from_millis(100);
 /// An I/O error is final after this many attempts, which take about an eighth of a second.
 const FAILURES_MAX: u32 = 7;
@@ -90,6 +95,7 @@ pub(crate) struct Session {
     pub awaits_slow_witness: Cell<bool>,
     pub marker: Marker,
     pub resets: Resets,
+    pub turns: Turns,
     pub stats: RefCell<Stats>,
 }
 
@@ -97,6 +103,20 @@ impl Session {
     /// Queues the command at once. The future only waits for its end.
     pub fn submit(&self, lun: u64, lane: Lane, request: Request) -> impl Future<Output = Reply> + use<> {
         let (command, reply) = self.command(lun, lane, request);
+        self.route(command, Queueing::Last);
+        reply
+    }
+
+    /// Queues an urgent command that is sent only while `path` is a carrier in this `login`. Otherwise the result is
+    /// [`Error::Closed`], which unlike that of [`Self::ask`] comes only when the command can no longer take effect.
+    pub fn submit_in_login(
+        &self,
+        path: &Path,
+        login: u64,
+        request: Request,
+    ) -> impl Future<Output = Reply> + use<> {
+        let (mut command, reply) = self.command(self.lun(), Lane::Urgent, request);
+        command.bound_to = Some((path.number, login));
         self.route(command, Queueing::Last);
         reply
     }
@@ -178,7 +198,12 @@ impl Session {
             return command.finish(Err(error));
         }
         let carriers = self.carriers.borrow();
-        let path = if self.must_wait_for_a_witness(&command.request) {
+        let path = if let Some((number, login)) = command.bound_to {
+            match carriers.iter().find(|path| path.number == number && path.is_in_login(login)) {
+                None => return command.finish(Err(Error::Closed)),
+                path => path,
+            }
+        } else if self.must_wait_for_a_witness(&command.request) {
             None
         } else if command.lane == Lane::Urgent || carriers.len() < 2 {
             carriers.first()
@@ -261,6 +286,7 @@ impl Session {
 
     pub fn close(&self) {
         self.closed.set(true);
+        self.turns.close();
         self.update();
     }
 
@@ -284,6 +310,7 @@ impl Session {
                 return command.finish(Ok(data));
             }
             (status::RESERVATION_CONFLICT, _) => return self.meet_conflict(path, command),
+            (status::TASK_SET_FULL | status::BUSY, _) if self.may_hurry(&command) => HURRIED_PAUSE,
             (status::TASK_SET_FULL, _) => BUSY_PAUSE,
             (status::BUSY, _) => back_off(&mut command),
             (status::TASK_ABORTED, _) | (_, sense_key::ABORTED_COMMAND) => {
@@ -331,6 +358,13 @@ impl Session {
             Some(error) => command.finish(Err(error)),
             None => self.reissue_after(pause, path, command),
         }
+    }
+
+    /// Commits are urgent too, but they are what fills the queue.
+    fn may_hurry(&self, command: &Command) -> bool {
+        command.lane == Lane::Urgent
+            && !self.is_plain_write(&command.request)
+            && command.refused_for() < HURRY_MAX
     }
 
     /// The disk has answered `command` with the `sense` of an earlier write, and has not run it.

@@ -51,6 +51,8 @@ pub(crate) struct Edit<'a> {
     pub remover: Option<u32>,
     /// The keys of the directory entries that it changes.
     pub entry_keys: Vec<u64>,
+    /// Whether one of those now leads on to other files.
+    pub makes_path: bool,
     pub is_owed: bool,
     /// The calls whose changes it makes.
     pub dues: Vec<Due>,
@@ -108,6 +110,7 @@ impl<'a> Edit<'a> {
             fate: Fate::Unchanged,
             remover: None,
             entry_keys: Vec::new(),
+            makes_path: false,
             is_owed: false,
             dues: Vec::new(),
             precedes_data: false,
@@ -307,6 +310,10 @@ impl InodeCache {
             room = self.journal.room().await?;
         }
         if !edits.as_mut().iter().any(|edit| edit.is_owed) {
+            for edit in edits.as_mut().iter() {
+                let new = || (edit.fate != Fate::Deleted).then(|| *edit.tree.root.inode());
+                self.quotas.expect_countable(|| (edit.locked.map(|it| it.fields()), new()))?;
+            }
             interrupt::act()?;
             if edits.as_mut().iter().any(|edit| !edit.claims.is_empty()) {
                 self.expect_room_on_disk()?;
@@ -359,6 +366,9 @@ impl InodeCache {
         let file = edit.file();
         let mut ledger = self.ledger.borrow_mut();
         edit.enter_in(&mut ledger);
+        if edit.makes_path {
+            self.last_new_path.set(lsn);
+        }
         let buried = edit.buried();
         let Tree { root, changed, .. } = edit.tree;
         let (old, new) =

@@ -1,18 +1,20 @@
 //! Giving up the trash early, for space. The oldest records of all bins go first, and one node at a time takes them.
 //!
 //! A call that has been refused has a bounded part freed, and tries again. Nothing goes on what another node has said of the
-//! disk, nor on the last figures of a silent one.
+//! disk, nor on an estimate of how full the volume is.
 
 use std::time::Duration;
 
 use allmend_env as env;
+use allmend_format::FileId;
 use allmend_format::trash::{Record, Stamp};
 use allmend_locks::Mode;
 use futures::future::join_all;
 
 use super::expiry::{BATCH_RECORDS, LOOK_EVERY, PAUSE};
+use crate::certainty::Partial;
 use crate::space::is_stalled;
-use crate::{Error, Fs, Interrupt, Lock, Result};
+use crate::{Error, Fs, Interrupt, Lock, Result, Usage};
 
 /// The trash gives way so that the volume is no fuller than this. With no free space, every writer would wait for the
 /// recovery of every node that dies.
@@ -63,8 +65,8 @@ impl Fs {
     pub(super) async fn make_room_unasked(&self, watches_volume: bool) -> Result<bool> {
         if self.journal.is_disk_full() {
             self.give_to_thin_disk().await?;
-        } else if self.is_out_of_space() {
-            self.trash.found_empty_at.set(self.all_first_records().await?.is_empty().then(env::now));
+        } else if self.is_room_wanted() || self.is_out_of_space() && self.is_surely_short_of(0).await? {
+            self.look_whether_empty().await?;
         }
         let view = self.cluster.view();
         // Deleted files that are spared for a successor look like used space. A shortage takes those before the trash.
@@ -74,12 +76,19 @@ impl Fs {
         if !watches_volume || is_stalled(&view) || env::now() < self.trash.spared_until.get() {
             return Ok(false);
         }
-        let usage = self.statfs().await?;
-        let lacking = (usage.blocks * (100 - TRASH_FULL_PERCENT) / 100)
-            .saturating_sub(usage.free_blocks)
-            .saturating_sub(self.blocks_being_freed());
-        let is_sure = view.number == self.cluster.view().number && !is_stalled(&self.cluster.view());
-        Ok(lacking > 0 && is_sure && self.expire_oldest(lacking).await? > Some(0))
+        let lacking = |usage: Usage| {
+            self.blocks_kept_from_trash()
+                .saturating_sub(usage.free_blocks)
+                .saturating_sub(self.blocks_being_freed())
+        };
+        // The estimate only says whether to count.
+        if lacking(self.statfs().await?) == 0 {
+            return Ok(false);
+        }
+        match self.count_usage().await?.exact().map(lacking) {
+            Some(blocks @ 1..) => Ok(self.expire_oldest(blocks).await? > Some(0)),
+            _ => Ok(false),
+        }
     }
 
     /// Frees one portion, unless the disk has not been tried since the last. False if the trash has nothing to give.
@@ -111,15 +120,21 @@ impl Fs {
             .map_or(0, |(blocks, _)| blocks)
     }
 
-    /// Expires one batch of the volume's oldest records, or as few as hold so many `blocks`. Says how many they held,
-    /// which is zero only if none has expired. `None` if another node is in the way.
-    async fn expire_oldest(&self, blocks: u64) -> Result<Option<u64>> {
+    /// Reads the first records of all bins, and remembers if there are none.
+    async fn look_whether_empty(&self) -> Result<Partial<Vec<Record>>> {
         let firsts = self.all_first_records().await?;
-        self.trash.found_empty_at.set(firsts.is_empty().then(env::now));
-        let read = join_all(firsts.iter().map(|first| self.batch_from(first))).await;
+        self.trash.found_empty_at.set((firsts.found.is_empty() && firsts.gap.is_none()).then(env::now));
+        Ok(firsts)
+    }
+
+    /// Expires one batch of the volume's oldest records, or as few as hold so many `blocks`. Says how many they held,
+    /// which is zero only if none has expired. `None` if another node is in the way, or others must be tried.
+    async fn expire_oldest(&self, blocks: u64) -> Result<Option<u64>> {
+        let firsts = self.look_whether_empty().await?;
+        let read = join_all(firsts.found.iter().map(|first| self.batch_from(first))).await;
         let runs = read.into_iter().collect::<Result<Vec<_>>>()?;
         if runs.is_empty() {
-            return Ok(Some(0));
+            return firsts.whole().map(|_| Some(0));
         }
         let Some(_turn) = self.locks.try_lock(Lock::Trash.key(), Mode::Exclusive).await? else {
             return Ok(None);
@@ -129,7 +144,8 @@ impl Fs {
         let horizon =
             runs.iter().filter_map(|run| run.get(BATCH_RECORDS - 1)).map(stamp).min().unwrap_or(Stamp::MAX);
         let (mut records, mut wanted) = (runs.concat(), blocks);
-        records.sort_by_key(stamp);
+        let is_unreadable = |file: FileId| self.was_unreadable(file.block());
+        records.sort_by_key(|record| (is_unreadable(record.removal.file), stamp(record)));
         records.retain(|record| {
             let is_wanted = wanted > 0 && stamp(record) <= horizon;
             wanted = wanted.saturating_sub(record.removal.blocks);
@@ -139,8 +155,12 @@ impl Fs {
         self.warn_of_early_expiry();
         let view = self.cluster.view();
         let held = records.iter().fold(0u64, |sum, it| sum.saturating_add(it.removal.blocks));
+        let untried =
+            Vec::from_iter(records.iter().map(|it| it.removal.file).filter(|it| !is_unreadable(*it)));
         let has_expired = self.expire(records).await?;
-        let was_held_up = is_stalled(&view) || view.number != self.cluster.view().number;
+        let was_held_up = is_stalled(&view)
+            || view.number != self.cluster.view().number
+            || untried.into_iter().any(is_unreadable);
         Ok((has_expired || !was_held_up).then_some(if has_expired { held.max(1) } else { 0 }))
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use crate::callers::dialects::{self, FOREIGN};
 use crate::callers::kept::Kept;
 use crate::callers::submissions::{self, Operation, Submission, Submissions};
-use crate::looks::{self, Look, listing, numbers_in, read, target_of};
+use crate::looks::{self, Look, numbers_in, read, target_of};
 use allmend_fuse::{Buffer, MappedPart};
 
 use crate::mountpoint::Connection;
@@ -326,27 +326,6 @@ fn copy_from(thread: u32, segments: &[Range<u64>]) -> Option<Vec<u8>> {
     let count =
         unsafe { libc::process_vm_readv(thread as _, &ours, 1, theirs.as_ptr(), theirs.len() as _, 0) };
     (count == bytes.len() as isize).then_some(bytes)
-}
-
-/// See [`Callers::holds_without_namesake`](allmend_fuse::Callers::holds_without_namesake).
-pub fn holds_without_namesake(thread: u32, ino: u64) -> bool {
-    let mut descriptors = Descriptors::of(thread);
-    let describe = |fd: u32| {
-        let path = target_of(format!("/proc/{thread}/fd/{fd}"))?;
-        let number = descriptors.field(fd as i32, "ino:")?;
-        Some((number, path.to_string_lossy().trim_end_matches(" (deleted)").to_owned()))
-    };
-    let all = numbers_in(&format!("/proc/{thread}/fd"));
-    let (its, others): (Vec<_>, Vec<_>) = all.filter_map(describe).partition(|(number, _)| *number == ino);
-    !its.is_empty() && !others.iter().any(|(_, path)| its.iter().any(|(_, own)| own == path))
-}
-
-/// See [`Callers::may_hold_former`](allmend_fuse::Callers::may_hold_former).
-pub fn may_hold_former(thread: u32, name: &[u8]) -> bool {
-    let Some(all) = listing(&format!("/proc/{thread}/fd")) else { return true };
-    let ending = [b"/", name, b" (deleted)"].concat();
-    let mut paths = all.iter().filter_map(|fd| target_of(format!("/proc/{thread}/fd/{fd}")));
-    paths.any(|path| path.as_os_str().as_encoded_bytes().ends_with(&ending))
 }
 
 /// A caller's descriptors.
