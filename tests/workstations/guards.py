@@ -83,11 +83,14 @@ def acls():
 
 
 def set_id():
+    # libnfs names a client by its process and second, so a later one can end this one's state. A link needs none.
+    stranger = Nfs(server + "&uid=1001&gid=1001")
     client, tool = Nfs(server + AS_ARTIST), make("tool", 0, 1000, 0o6775)
     assert not works(client.call, "link", "tool", "mine")
     client.call("truncate", "tool", c_uint64(2))
     assert (tool.read_text(), tool.stat().st_mode & 0o7777) == ("sc", 0o775)
-    assert not works(Nfs(server + "&uid=1001&gid=1001").call, "link", "tool", "anybodys")
+    assert not works(stranger.call, "link", "tool", "anybodys")
+    stranger.stat("tool")
     subprocess.run("install -dm775 -g1000 team; install -d -o1000 home", shell=True, cwd=node, check=True)
     client.call("link", "tool", "team/link")
     client.call("link", make("own", 1000, 1000, 0o600).name, "home/link")
