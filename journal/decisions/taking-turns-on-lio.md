@@ -78,6 +78,6 @@ On the real LIO of Linux 6.1, in an emulated guest on a busy machine, one run ea
 - Each node has a second session and registration. READ FULL STATUS must name both, which [halves the number of nodes](../bugs/a-cut-list-proved-a-fence.md), to about 340. A whole farm that comes back before it is fenced takes registrations from the dead.
 - An idle node sends 30 commands a second, not 20, and a heartbeat takes two round trips.
 - A node that dies or pauses in its turn holds up all swaps for 0.3 s and a login. If its portal group is lost too, that is 3 minutes. A swap that the storage holds stops all others, as it did.
-- The last node to leave leaves its flag registered, until the next has a turn.
+- A dead node's flag stays registered until another node has a turn, or leaves. At first that held for those that leave too, but the real LIO then kept its reservation after the last had gone.
 
 [The bug's page](../bugs/two-nodes-took-one-slot-on-lio.md#what-is-left) lists who still swaps out of turn.

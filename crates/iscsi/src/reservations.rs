@@ -70,6 +70,9 @@ impl Fencing for Initiator {
 
     async fn unregister(&self) -> Result<()> {
         let session = &self.shared.session.0;
+        if session.takes_turns() {
+            session.remove_flags(self.key()?).await;
+        }
         if *session.standing.borrow() != Standing::Registered {
             return Err(Error::Fenced);
         }

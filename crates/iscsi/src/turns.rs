@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, failpoint, now, random, reached, sleep, spawn, timeout};
+use allmend_env::{Instant, failpoint, now, pause_for, random, reached, sleep, spawn, timeout};
 use futures::future::join_all;
 use tokio::sync::oneshot;
 
@@ -123,13 +123,32 @@ impl Session {
         reply.await.unwrap_or(Reply { result: Err(Error::Closed), reissued: true, sense: Sense::NONE })
     }
 
+    /// Takes away the flag of this session, which is about to give up `key`, and those of all who have gone. The last
+    /// registration would keep the reservation standing.
+    pub async fn remove_flags(self: &Rc<Self>, key: u64) {
+        let removal = async {
+            while self.turns.is_taking.get() {
+                sleep(BACKOFF_MIN).await;
+            }
+            self.turns.close();
+            if let Ok(mut listed) =
+                self.send_urgently(keys::read_keys()).await.result.and_then(|it| keys::parse_keys(&it))
+            {
+                listed.retain(|listed| keys::family(*listed) != key);
+                remove_orphans(self.clone(), key, listed).await;
+            }
+        };
+        // Otherwise the next node to have a turn does it.
+        pause_for(FLAG_SILENCE_MAX, removal).await;
+    }
+
     async fn send_urgently(&self, request: Request) -> Reply {
         self.submit(self.lun(), Lane::Urgent, request).await
     }
 }
 
 impl Turns {
-    /// Ends the flag's session, as the node's own ends.
+    /// Ends the flag's session.
     pub fn close(&self) {
         self.idle.take();
     }

@@ -250,3 +250,18 @@ fn beside_a_node_that_takes_no_turns_a_spoiled_lio_is_still_refused() {
         assert!(matches!(farm.refusal(1).await, Error::CannotFence { .. }));
     });
 }
+
+#[test]
+fn no_flag_outlasts_the_last_node_to_leave() {
+    simulate(8, async || {
+        let farm = format(4, lio()).await;
+        farm.mount_all(0..3).await;
+        farm.host(0).kill();
+        farm.settle().await;
+        for index in 1..3 {
+            farm.latest(index).unmount().await;
+        }
+        let registered = farm.disk.report().initiators.into_iter().filter(|it| it.registered);
+        assert_eq!(Vec::from_iter(registered.map(|it| it.name)), ["iqn.2026-01.org.allmend:sentinel"]);
+    });
+}
