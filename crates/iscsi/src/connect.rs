@@ -16,7 +16,7 @@ use futures::stream::FuturesUnordered;
 use crate::bulk::Readers;
 use crate::choice::Rule;
 use crate::disk::{Initiator, Owned, Shared};
-use crate::login::{self, Link, Portal, TargetPort, UNANSWERED};
+use crate::login::{self, Link, OUT_OF_ORDER, Portal, TargetPort, UNANSWERED};
 use crate::path::{Path, State};
 use crate::probe::{self, Unit};
 use crate::reset::COMMAND_TIMEOUT;
@@ -174,6 +174,7 @@ struct Contact<'a> {
 
 /// The first of the URL's portals to identify its disk. Each goes that far by itself, since a controller may fail just
 /// after it has accepted a login. The disk's own refusal is final. Of other errors, the last to come is returned.
+/// That a portal is out of order is said only if all are, since another's error may tell what to change.
 async fn reach_any<'a>(
     url: &'a Url,
     portal_at: &impl Fn(&Address) -> io::Result<Portal>,
@@ -191,11 +192,14 @@ async fn reach_any<'a>(
         Ok(answer.map(|()| Contact { address, session, local_ip, discovered }))
     };
     let mut attempts: FuturesUnordered<_> = url.addresses.iter().map(reach).collect();
-    let mut outcome = Err(io::Error::other("it has no portal"));
+    let mut outcome = Err(io::Error::new(OUT_OF_ORDER, "it has no portal"));
+    let is_out_of_order = |it: &io::Result<_>| it.as_ref().is_err_and(|error| error.kind() == OUT_OF_ORDER);
     while outcome.is_err()
         && let Some(attempt) = attempts.next().await
     {
-        outcome = attempt;
+        if is_out_of_order(&outcome) || !is_out_of_order(&attempt) {
+            outcome = attempt;
+        }
     }
     outcome?.map_err(io::Error::other)
 }

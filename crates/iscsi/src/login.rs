@@ -34,6 +34,8 @@ const ROUNDS_MAX: usize = 16;
 
 /// The kind of error for a target that takes the connection, and does not answer the login in time.
 pub(crate) const UNANSWERED: io::ErrorKind = io::ErrorKind::ResourceBusy;
+/// The kind of error for a portal that says it cannot serve just now, as a disabled portal group does.
+pub(crate) const OUT_OF_ORDER: io::ErrorKind = io::ErrorKind::NotConnected;
 
 /// All that it takes to log in, again and again.
 pub(crate) struct Portal {
@@ -337,7 +339,11 @@ fn refusal(status: u16, answer: &Keys) -> io::Result<Outcome> {
         0x0300..=0x03ff => "the target is out of order or out of resources; try again later",
         _ => "the target refused the login; check its log",
     };
-    let kind = if matches!(status, 0x0201 | 0x0202) { UNAUTHORIZED } else { io::ErrorKind::Other };
+    let kind = match status {
+        0x0201 | 0x0202 => UNAUTHORIZED,
+        0x0300..=0x03ff => OUT_OF_ORDER,
+        _ => io::ErrorKind::Other,
+    };
     Err(io::Error::new(kind, format!("{reason} (login status {status:#06x})")))
 }
 
