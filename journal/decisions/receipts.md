@@ -13,7 +13,7 @@ A receipt had to outlast the replay by another node, new tenants of the slot, th
 its result and the position of the commit that will hold it. Commits count only in order, so the disk has to keep one number for a whole journal: where the replay ended.
 That goes into the 464 unused bytes of the journal's head, with the write that closes it. There is room for 29 journals, and only those that were replayed take any.
 
-A buffered write is committed by whoever writes the buffer back, so the buffer carries its calls. A copy notes each commit of its series, and is answered short at the last that landed.
+A buffered write is committed by whoever writes the buffer back, so the buffer carries its calls. A copy notes each commit of its series, and is answered short at the last that landed. Each MiB of it is one write: [the test of every step](../../tools/sim/tests/every_step.rs) found a copy of 40,000 bytes ending at 4,096, where the cache had its source in two pieces.
 
 **An owner's commit has a position that the asker cannot know.** So an update now leaves the item in the directory that a forwarded call has always left, if its asker may get a successor. The slot's tenants take turns at four sets of lanes.
 

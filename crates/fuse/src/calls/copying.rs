@@ -114,6 +114,10 @@ impl Adapter {
             if pieces.is_empty() || is_at_risk {
                 break;
             }
+            // A successor answers as far as the last write that has landed, and the cache's pieces should not show in that.
+            if self.succession.get().is_some() {
+                pieces = vec![allmend_fs::joined(pieces)];
+            }
             for data in pieces {
                 let (offset, ino) = (copy.to_offset + *copied, inode.file.id.block().0);
                 let write = Write {
