@@ -53,6 +53,8 @@ The first is not among the decision's costs. A wish that can be met only in crum
 | The trash on a volume that is 98% full, and not thin | It stayed through 3,011 overwrites of 1 MiB. |
 | SQLite on two nodes | 24 kills, but only 22 commits. All were there, and its own check passed. |
 | A record of requests on four nodes, with a checker | 44,283 calls and 52 faults. 20 sets of files were explained, and one has the first lead below. |
+| The same, with 40 MiB free and crashes of the disk | 8,297 calls and 44 faults. 17 sets were explained, one was too hard, and one has the second lead. |
+| Writes, stores to a mapping, punches, truncates and preallocations against a model, then `fsck --data` | 5,634 steps and 24 reloads. No error, and no wrong byte. |
 | Pages that `sendfile` has left in a pipe, and then a cut | 72 cases, among them links, `O_PATH`, open writers, reloads and kills. No byte changed. |
 | Renames and exchanges of directories with a job inside | About 190 steps through 27 kills and reloads. Names and `getcwd` were right. |
 | A node whose limit of descriptors falls to 64, 30, 12 and 6 | Writes, locks, a move and a removal all worked. |
@@ -90,6 +92,7 @@ None is looser without cause. Two other texts are off:
 ## Leads
 
 - A read that met another node's truncate from 31 units to 12 ended at 24, which is neither size. It showed once, and was probably a cached read. `semantics.md` says that such a read ends at either size.
+- A read mixed old bytes with those of a write that overlapped it in time, once. A cached read may, and the checker is older than those. Its descriptor's mode was not looked up.
 - For an unnamed predecessor, `has_lost_another` counts `Dead` but not `Vanished`. And a leaver does not look whether anybody has heard its word.
 - After `umount -f`, a mapper that calls itself `allmend-node` is taken for ours, and lives.
-- Not tried: the old release's list of barred jobs, a lack of fanotify's groups, creates whose file is freed in an outage, and overwrites beside snapshots or writable mappings.
+- Not tried: the old release's list of barred jobs, a lack of fanotify's groups, creates whose file is freed in an outage, and overwrites beside snapshots.
