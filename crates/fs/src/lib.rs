@@ -106,12 +106,11 @@ pub use snapshots::{
     DeadlistPlace, Inventory, SNAPSHOTS_DIRECTORY, Snapshot, SnapshotError, SnapshotFile, SnapshotList,
 };
 pub use space::Reprieve;
+pub use space::TRASH_FULL_PERCENT;
 pub use space::Unmapping;
 pub use space::read_usage;
 pub use stats::{FsStats, Stats};
-pub use trash::{
-    Obstacle, TRASH_FULL_PERCENT, TrashAction, TrashEvent, TrashItem, TrashJob, TrashPlace, TrashQuery,
-};
+pub use trash::{Obstacle, TrashAction, TrashEvent, TrashItem, TrashJob, TrashPlace, TrashQuery};
 pub use types::*;
 
 /// A mounted volume.

@@ -48,6 +48,7 @@ pub(crate) use self::lock_waits::{LockWaits, Prize};
 pub(crate) use self::orphan::{Orphans, Outcome, has_unfinished_work};
 pub(crate) use self::pool::{Claim, Pool, Reservation};
 pub use self::reprieve::Reprieve;
+pub use self::shortage::TRASH_FULL_PERCENT;
 pub use self::unmap::Unmapping;
 pub use self::usage::read_usage;
 use crate::quota::Quotas;

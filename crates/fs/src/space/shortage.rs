@@ -14,7 +14,11 @@ use super::Allocator;
 use super::Reservation;
 use super::groups::is_stalled;
 use super::ration::Ticket;
-use crate::{Error, Result, TRASH_FULL_PERCENT};
+use crate::{Error, Result};
+
+/// The trash gives way so that the volume is no fuller than this. With no free space, every writer would wait for the
+/// recovery of every node that dies.
+pub const TRASH_FULL_PERCENT: u64 = 99;
 
 /// How soon the groups are searched again while a dead node holds up the rounds. Each pause doubles the last.
 const POLL_MIN: Duration = Duration::from_millis(50);

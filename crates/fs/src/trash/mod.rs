@@ -40,7 +40,6 @@ use tokio::sync::Notify;
 
 pub use self::bins::TrashPlace;
 pub use self::job::{Obstacle, TrashAction, TrashEvent, TrashItem, TrashJob, TrashQuery};
-pub use self::room::TRASH_FULL_PERCENT;
 use crate::Error;
 
 /// What a node keeps in memory for the trash.

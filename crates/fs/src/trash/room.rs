@@ -14,11 +14,7 @@ use futures::future::join_all;
 use super::expiry::{BATCH_RECORDS, LOOK_EVERY, PAUSE};
 use crate::certainty::Partial;
 use crate::space::is_stalled;
-use crate::{Error, Fs, Interrupt, Lock, Result, Usage};
-
-/// The trash gives way so that the volume is no fuller than this. With no free space, every writer would wait for the
-/// recovery of every node that dies.
-pub const TRASH_FULL_PERCENT: u64 = 99;
+use crate::{Error, Fs, Interrupt, Lock, Result, TRASH_FULL_PERCENT, Usage};
 
 /// A call that lacks space has at least this part of the volume freed, so that the next ones need not come here.
 const CALL_IN_SHARE: u64 = 1000;
