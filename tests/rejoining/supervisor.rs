@@ -151,3 +151,27 @@ fn nor_one_that_has_the_last_heartbeat_and_lacks_the_last_commit() {
     assert_eq!(rig.node(0).wait().code(), Some(1));
     wait_until("a dead mount", || error_at(&rig) == Some(Errno::NOTCONN));
 }
+
+/// A tracer that does not reap the node keeps its status from the supervisor, as a slow exit does on a busy machine.
+#[test]
+fn a_clean_leave_counts_though_the_nodes_status_comes_late() {
+    let rig = Rig::new(&[]);
+    let mount = rig.node(0);
+    let tracer = rig.start_job(
+        1,
+        &format!(
+            "import ctypes; os.chdir('/'); ptrace, NODE, SEIZE, CONT = ctypes.CDLL(None).ptrace, {}, 0x4206, 7
+assert ptrace(SEIZE, NODE, None, None) == 0; say('at half')
+while not os.path.exists(f'{{GO}}.half'):
+    try: stop = os.waitid(os.P_PID, NODE, os.WSTOPPED | os.WNOHANG)
+    except ChildProcessError: stop = None
+    ptrace(CONT, NODE, None, ctypes.c_long(stop.si_status & 0xff)) if stop else time.sleep(0.005)",
+            node_of(&mount).as_raw_pid()
+        ),
+    );
+    tracer.wait_for_log("at half");
+    mount.unmount();
+    assert!(mount.wait().success(), "{}", mount.log());
+    tracer.expect(&[]);
+    rig.finish();
+}

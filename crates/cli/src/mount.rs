@@ -15,7 +15,7 @@ use allmend_env::net::Listener;
 use allmend_format::Protocols;
 use allmend_fs::{Config, FileId, Fs};
 use allmend_monitor::Reporter;
-use allmend_mount::{Care, Ending, GateGroup, Link, Session, expect_privileges};
+use allmend_mount::{Care, Ending, Exit, GateGroup, Link, Session, expect_privileges};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
 
@@ -415,6 +415,11 @@ impl Args {
                 bail!("ended without leaving; every call on {dir} fails until it is mounted again")
             }
         };
+        match (&ending, &link) {
+            (Ending::Left, Some(link)) => link.announce_exit(Exit::Left),
+            (Ending::LostPages | Ending::Stopped(_), Some(link)) => link.announce_exit(Exit::Failed),
+            _ => {}
+        }
         match ending {
             Ending::Left => tracing::info!("unmounted {dir} and left the cluster"),
             Ending::LostPages => bail!(

@@ -130,9 +130,14 @@ impl Link {
         }
     }
 
+    /// Tells the supervisor `how` this process is about to end. Its status may come too late, and would pass for a crash.
+    pub fn announce_exit(&self, how: Exit) {
+        self.channel.send(&Message::Exiting(how as u8), &[]);
+    }
+
     /// Ends this process at once, and leaves the tables as they are.
     pub fn exit(&self, how: Exit) -> ! {
-        self.channel.send(&Message::Exiting(how as u8), &[]);
+        self.announce_exit(how);
         std::process::exit(how as i32)
     }
 
