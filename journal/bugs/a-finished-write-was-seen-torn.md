@@ -1,6 +1,6 @@
 # A write that succeeded was seen torn
 
-Found by a tester (a model), with eight jobs that overwrote 1 MiB while their node was killed. A reader on another node found a mix of two values, and the write then returned in full. It still showed with receipts, in 19 s.
+Found by a tester (a model), with eight jobs that overwrote 1 MiB while their node was killed. A reader on another node found a mix of two values, and the write then returned in full. With receipts it still showed, at the ninth kill.
 
 A second tester (a model) had two nodes overwrite disjoint tiles of one file. 5 of 180 writes that met a fault said `EIO`, though nobody else had touched their bytes.
 
@@ -21,7 +21,10 @@ For the same reason a missing receipt did not prove that nothing had happened. T
 
 Three older tests were about an overwrite that has shown. They assert what they did, on a full volume or with the failpoint `fs.write.move`.
 
-## A wrong guess
+## Wrong guesses
+
+The tester's script still found a mix after the fix. It reads through a plain read-only descriptor, which now uses the page cache and [may mix](../../docs/semantics.md) with no fault.
+With `O_DIRECT` it found one at the ninth kill before the fix, and none after.
 
 The first test killed a node ever later in an overwrite of 1 MiB, and passed even in place: the simulated disk took that as one command, whole. A write across a written block and one that is only set aside tears every time.
 

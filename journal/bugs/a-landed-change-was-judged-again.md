@@ -19,7 +19,7 @@ Found by reading each handler for a check that comes before the look at the rece
 - Without that count there is no record of a call that was written ahead, and the last piece was still written twice. Now each piece that is only counted notes a receipt of its own.
 - A write with a receipt went through the whole choice of its place again, which can refuse it. Now it goes straight to its answer.
 - The record of a call that was written ahead outlived a first piece that had not landed.
-- A truncate that extends has its size in a transaction of its own. With that one's receipt the rights were checked again, so another node's `chattr +i` gave `EIO`. `a_change_of_size` has that case.
+- A truncate that extends has its size in a transaction of its own. With that one's receipt the rights were checked again, so another node's `chattr +i` gave `EIO`. `every_step` passed without the fix, since both transactions share a commit there. `an_extension_whose_size_has_landed_is_not_judged_again` holds the second back.
 - So could the checks for a running program, for the right to drop capabilities, and for the file that Samba means. These three have no test.
 
 ## The test of every step

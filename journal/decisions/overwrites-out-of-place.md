@@ -34,3 +34,16 @@ Now that note names its commit, and counts only if that has landed.
 - A file that gets small overwrites ends up with an extent for each. Its tree grows by under 1%, and to read it in order takes a command for each extent.
 - The old blocks are free only after the next checkpoint, and a thin disk keeps their storage until they are unmapped.
 - The number of round trips is as it was. The first commit, which lifts the checksums, is still made: the new sums may need more transactions than the mappings. A moved block's data need not wait for it, which would save one. That was not tried.
+
+| Development build, a disk of 250 us, a machine with several times more work than cores | In place | Moved |
+|---|--:|--:|
+| An overwrite of 1 MiB, ms | 18.4, 10.6, 7.9 | 15.2, 8.7, 11.2 |
+| One of 4 KiB, ms | 5.7, 3.2, 2.9 | 4.2, 2.8, 2.4 |
+| Another node's read of 32 MiB after 2,000 of those, ms | 177, 114, 91 | 115, 115, 120 |
+
+The noise hides any difference. An array of spinning disks would show the last one.
+
+## Checks
+
+Few tests keep notes, so every overwrite was made to move for one run. 300 seeds of the simulator passed, with quotas, and so did 201 of 210 tests of contents, sums, quotas and full and thin disks.
+Going by their messages, the other nine damage, refuse or count writes at a block's old place.

@@ -8,7 +8,8 @@ use allmend_env::sim::Fault;
 use allmend_env::{Task, sleep};
 use allmend_format::record::Ends;
 use allmend_fs::{
-    Allocate, Error, FileId, FileKind, Fs, IfExists, Intent, Interrupt, NewFile, Result, SetAttr, WriteAt,
+    Allocate, Error, FileFlags, FileId, FileKind, Fs, IfExists, Intent, Interrupt, NewFile, Result, Root,
+    SetAttr, WriteAt,
 };
 
 use crate::rig::*;
@@ -158,6 +159,25 @@ fn a_truncate_or_a_hole_that_was_made_does_not_undo_a_later_write() {
             });
         }
     }
+}
+
+#[test]
+fn an_extension_whose_size_has_landed_is_not_judged_again() {
+    on_volume(256 * MIB, async |rig| {
+        let ((victim, other, file), call) = (file_with(rig, vec![b'.'; 8192]).await, Call::default());
+        let longer = SetAttr { size: Some(9000), ..SetAttr::default() };
+        let extend = async move |fs: &Fs| fs.setattr(file, longer).await.map(drop);
+        let _trap = Trap::set_for(&victim, "fs.truncate.before_commit", Fault::Delay(Duration::from_secs(9)));
+        call.make(&victim, extend);
+        sleep(Duration::from_secs(3)).await;
+        rig.kill(&victim);
+        let freeze = async move |fs: &Fs| {
+            assert!(fs.set_flags_for(file, FileFlags::IMMUTABLE, &Root).await.unwrap());
+            fs.getattr(file).await.unwrap().size
+        };
+        assert_eq!(other.run(freeze).await, 9000);
+        call.make(&rig.mount().await, extend).await.unwrap();
+    });
 }
 
 /// Has `node` leave no room to move an overwrite, if the volume is to be full.
