@@ -30,5 +30,6 @@ The first test killed a node ever later in an overwrite of 1 MiB, and passed eve
 
 ## What is left
 
-- On a full volume or thin disk the write goes in place, with both faults. `nor_on_a_full_volume` is expected to fail. Only a reserve that `ENOSPC` never reaches could end that.
+- **On a thin disk, all beyond [a ration](../decisions/overwrites-out-of-place.md#thin-disks) goes in place,** with both faults. The testers' scripts overwrite far more than that. They passed only before the ration.
+- So it is on a full volume. `nor_on_a_full_volume` is expected to fail. Only a reserve that `ENOSPC` never reaches could end that.
 - A write over dozens of extents takes several transactions. If the journal has no room for them in one commit, and the node dies between two, the first part shows.

@@ -24,6 +24,16 @@ It holds only for calls that keep notes, so only with `--rejoin`, and not for st
 An overwrite must work on a full volume, and must not empty the trash. So its blocks are a *wish* (`space/wishes.rs`): they are looked for in the groups that are free to lock, and then among the node's own frees, which takes a checkpoint.
 No other node is asked. If that fails, or a thin disk refuses the new blocks, the write goes in place as before.
 
+### Thin disks
+
+The first form moved until the disk was full. A tester (a model) had one job overwrite a file of 32 MiB on a disk with 130 MiB to spare. The old blocks keep their storage until they are unmapped, so within 3 s
+the disk was full, **the trash was emptied,** and another node got `ENOSPC`. My guess that a refused write could simply go in place was wrong: the refusal itself has those effects.
+
+No node knows how much storage is left. So on a thin disk each moves at most 8 MiB a minute, and writes the rest in place, with the old bug. `nor_do_they_take_much_of_a_thin_disks_storage` tests that.
+Never to move there would give up the fix for light overwriters too, and the stand-in disk is always thin.
+
+The better way was not built, for lack of time: when the ration is spent, take a checkpoint and move into the very blocks that have been left, which need no new storage.
+
 ## Several transactions
 
 One transaction replaces some 15 extents. More take several, which are appended in one turn and so nearly always share a commit. The call used to note "may have shown" before the first of those.
@@ -32,6 +42,7 @@ Now that note names its commit, and counts only if that has landed.
 ## Cost
 
 - A file that gets small overwrites ends up with an extent for each. Its tree grows by under 1%, and to read it in order takes a command for each extent.
+- If the free space is all in pieces of 4 KiB, a tester (a model) found overwrites of 1 MiB ten times slower. A wish that only crumbs can meet should be denied, and is not.
 - The old blocks are free only after the next checkpoint, and a thin disk keeps their storage until they are unmapped.
 - The number of round trips is as it was. The first commit, which lifts the checksums, is still made: the new sums may need more transactions than the mappings. A moved block's data need not wait for it, which would save one. That was not tried.
 

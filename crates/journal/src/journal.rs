@@ -254,6 +254,11 @@ impl Journal {
         self.shared().promise(bytes).await
     }
 
+    /// Whether it [keeps a reserve](Journal::keep_reserve), as it does on a thin disk.
+    pub fn is_on_thin_disk(&self) -> bool {
+        self.state().reserve.from.is_some()
+    }
+
     /// Whether a thin disk has been found full, and has not had room since. Work that needs space is then to be refused.
     pub fn is_disk_full(&self) -> bool {
         let reserve = &self.state().reserve;

@@ -4,18 +4,40 @@
 //! its mount has no node. The old blocks are freed by the same transaction.
 //!
 //! An overwrite must not fail for want of space, nor cost anybody his trash. So where there is none to be had nearby, it goes in
-//! place (see `resumed`).
+//! place (see `resumed`). So it does beyond a [`Ration`] on a thin disk, where the old blocks keep their storage until they are
+//! unmapped, and nobody knows how much is left.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
-use allmend_env::{Bug, is_skipped, planted};
+use allmend_env::{Bug, Instant, is_skipped, now, planted};
 
 use super::blocks_of;
 use super::write::{MAPPINGS_PER_SPLIT, split_blocks};
 use crate::inode::tree::Tree;
 use crate::inode::{Exclusive, Moving};
 use crate::{Fs, Result, interrupt};
+
+/// A node moves at most 8 MiB a minute on a thin disk.
+const RATION_BLOCKS: u64 = 2048;
+const RATION_PERIOD: Duration = Duration::from_secs(60);
+
+/// When the present period began, and how many blocks have been moved in it.
+#[derive(Default)]
+pub(super) struct Ration(Cell<(Instant, u64)>);
+
+impl Ration {
+    fn present(&self) -> (Instant, u64) {
+        Some(self.0.get()).filter(|(began, _)| began.elapsed() < RATION_PERIOD).unwrap_or((now(), 0))
+    }
+
+    pub fn spend(&self, moving: &Moving) {
+        let (began, blocks) = self.present();
+        self.0.set((began, blocks + moving.0.len() as u64));
+    }
+}
 
 impl Fs {
     /// The blocks that the running call should move in order to write `bytes`, and the most space that this takes.
@@ -40,8 +62,11 @@ impl Fs {
         let is_unpaid = |block: &u64| buffer.as_ref().is_none_or(|it| !it.moving.0.contains(block));
         let written = || mappings.iter().filter(|it| it.written);
         let blocks = BTreeSet::from_iter(written().flat_map(|it| it.index..it.end()).filter(is_unpaid));
-        // Each mapping may lie in a leaf of its own, and be cut at both ends. The new blocks may all lie apart.
         let count = blocks.len() as u64;
+        if self.journal.is_on_thin_disk() && self.buffered.ration.present().1 + count > RATION_BLOCKS {
+            return Ok(Default::default());
+        }
+        // Each mapping may lie in a leaf of its own, and be cut at both ends. The new blocks may all lie apart.
         let splits = 2 * count.min(written().count() as u64) + count / MAPPINGS_PER_SPLIT;
         Ok((Moving(blocks), count + splits * split_blocks(tree)))
     }

@@ -288,6 +288,7 @@ impl Fs {
         let moving = match self.plan_move(locked, &tree, offset..end).await? {
             (moving, blocks @ 1..) if space.wish_for(own_blocks + kept_blocks + blocks)? => {
                 own_blocks += blocks;
+                self.buffered.ration.spend(&moving);
                 moving
             }
             _ => Moving::default(),

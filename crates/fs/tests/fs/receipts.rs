@@ -274,8 +274,11 @@ fn overwrites_that_move_take_no_more_space_than_there_is() {
     on_volume(256 * MIB, async |rig| {
         let (node, other, file) = file_with(rig, vec![0; 8 * MIB as usize]).await;
         let mut expected = vec![0; 8 * MIB as usize];
-        // They write several times the volume's size, and cut the file into many extents.
-        for round in 0..3000 {
+        // They write more than the volume's size, within a thin disk's ration, and cut the file into many extents.
+        for round in 0..1000 {
+            if round % 24 == 0 {
+                sleep(Duration::from_secs(60)).await;
+            }
             let length = [1, 4096, 70_000, MIB][round % 4];
             let (offset, data) =
                 (allmend_env::random() % (8 * MIB - length), vec![round as u8; length as usize]);
@@ -286,6 +289,21 @@ fn overwrites_that_move_take_no_more_space_than_there_is() {
         assert!(other.run(async move |fs| contents(fs, file).await).await == expected);
         let reached = allmend_env::sim::reached_counts();
         assert!(!reached.contains_key("a call did without the space that it had wished for"), "{reached:?}");
+    });
+}
+
+#[test]
+fn nor_do_they_take_much_of_a_thin_disks_storage() {
+    on_volume(1024 * MIB, async |rig| {
+        let (node, _, file) = file_with(rig, vec![1; 8 * MIB as usize]).await;
+        let before = rig.disk.mapped_bytes();
+        for round in 0..200 {
+            let at = WriteAt::Offset(round % 8 * MIB);
+            let overwrite = async move |fs: &Fs| write(fs, file, at, &[2; MIB as usize]).await;
+            Call::default().make(&node, overwrite).await.unwrap();
+            let taken = rig.disk.mapped_bytes().saturating_sub(before);
+            assert!(taken < 16 * MIB, "{round} overwrites have taken {taken} bytes");
+        }
     });
 }
 
