@@ -1,6 +1,6 @@
 # A write that succeeded was seen torn
 
-Found by a tester (a model), with eight jobs that overwrote 1 MiB while their node was killed. A reader on another node found a mix of two values, and the write then returned in full. It still showed with receipts, in 19 s.
+Found by a tester (a model), with eight jobs that overwrote 1 MiB while their node was killed. A reader on another node found a mix of two values, and the write then returned in full. With receipts it still showed, at the ninth kill.
 
 A second tester (a model) had two nodes overwrite disjoint tiles of one file. 5 of 180 writes that met a fault said `EIO`, though nobody else had touched their bytes.
 
@@ -21,11 +21,15 @@ For the same reason a missing receipt did not prove that nothing had happened. T
 
 Three older tests were about an overwrite that has shown. They assert what they did, on a full volume or with the failpoint `fs.write.move`.
 
-## A wrong guess
+## Wrong guesses
+
+The tester's script still found a mix after the fix. It reads through a plain read-only descriptor, which now uses the page cache and [may mix](../../docs/semantics.md) with no fault.
+With `O_DIRECT` it found one at the ninth kill before the fix, and none after.
 
 The first test killed a node ever later in an overwrite of 1 MiB, and passed even in place: the simulated disk took that as one command, whole. A write across a written block and one that is only set aside tears every time.
 
 ## What is left
 
-- On a full volume or thin disk the write goes in place, with both faults. `nor_on_a_full_volume` is expected to fail. Only a reserve that `ENOSPC` never reaches could end that.
+- **On a thin disk, all beyond [a ration](../decisions/overwrites-out-of-place.md#thin-disks) goes in place,** with both faults. The testers' scripts overwrite far more than that. They passed only before the ration.
+- So it is on a full volume. `nor_on_a_full_volume` is expected to fail. Only a reserve that `ENOSPC` never reaches could end that.
 - A write over dozens of extents takes several transactions. If the journal has no room for them in one commit, and the node dies between two, the first part shows.

@@ -8,7 +8,8 @@ use allmend_env::sim::Fault;
 use allmend_env::{Task, sleep};
 use allmend_format::record::Ends;
 use allmend_fs::{
-    Allocate, Error, FileId, FileKind, Fs, IfExists, Intent, Interrupt, NewFile, Result, SetAttr, WriteAt,
+    Allocate, Error, FileFlags, FileId, FileKind, Fs, IfExists, Intent, Interrupt, NewFile, Result, Root,
+    SetAttr, WriteAt,
 };
 
 use crate::rig::*;
@@ -160,6 +161,25 @@ fn a_truncate_or_a_hole_that_was_made_does_not_undo_a_later_write() {
     }
 }
 
+#[test]
+fn an_extension_whose_size_has_landed_is_not_judged_again() {
+    on_volume(256 * MIB, async |rig| {
+        let ((victim, other, file), call) = (file_with(rig, vec![b'.'; 8192]).await, Call::default());
+        let longer = SetAttr { size: Some(9000), ..SetAttr::default() };
+        let extend = async move |fs: &Fs| fs.setattr(file, longer).await.map(drop);
+        let _trap = Trap::set_for(&victim, "fs.truncate.before_commit", Fault::Delay(Duration::from_secs(9)));
+        call.make(&victim, extend);
+        sleep(Duration::from_secs(3)).await;
+        rig.kill(&victim);
+        let freeze = async move |fs: &Fs| {
+            assert!(fs.set_flags_for(file, FileFlags::IMMUTABLE, &Root).await.unwrap());
+            fs.getattr(file).await.unwrap().size
+        };
+        assert_eq!(other.run(freeze).await, 9000);
+        call.make(&rig.mount().await, extend).await.unwrap();
+    });
+}
+
 /// Has `node` leave no room to move an overwrite, if the volume is to be full.
 async fn fill_if(is_full: bool, node: &Node) {
     if is_full {
@@ -254,8 +274,11 @@ fn overwrites_that_move_take_no_more_space_than_there_is() {
     on_volume(256 * MIB, async |rig| {
         let (node, other, file) = file_with(rig, vec![0; 8 * MIB as usize]).await;
         let mut expected = vec![0; 8 * MIB as usize];
-        // They write several times the volume's size, and cut the file into many extents.
-        for round in 0..3000 {
+        // They write more than the volume's size, within a thin disk's ration, and cut the file into many extents.
+        for round in 0..1000 {
+            if round % 24 == 0 {
+                sleep(Duration::from_secs(60)).await;
+            }
             let length = [1, 4096, 70_000, MIB][round % 4];
             let (offset, data) =
                 (allmend_env::random() % (8 * MIB - length), vec![round as u8; length as usize]);
@@ -266,6 +289,21 @@ fn overwrites_that_move_take_no_more_space_than_there_is() {
         assert!(other.run(async move |fs| contents(fs, file).await).await == expected);
         let reached = allmend_env::sim::reached_counts();
         assert!(!reached.contains_key("a call did without the space that it had wished for"), "{reached:?}");
+    });
+}
+
+#[test]
+fn nor_do_they_take_much_of_a_thin_disks_storage() {
+    on_volume(1024 * MIB, async |rig| {
+        let (node, _, file) = file_with(rig, vec![1; 8 * MIB as usize]).await;
+        let before = rig.disk.mapped_bytes();
+        for round in 0..200 {
+            let at = WriteAt::Offset(round % 8 * MIB);
+            let overwrite = async move |fs: &Fs| write(fs, file, at, &[2; MIB as usize]).await;
+            Call::default().make(&node, overwrite).await.unwrap();
+            let taken = rig.disk.mapped_bytes().saturating_sub(before);
+            assert!(taken < 16 * MIB, "{round} overwrites have taken {taken} bytes");
+        }
     });
 }
 
