@@ -21,7 +21,8 @@ A search for holders reads two more links for each process, and one table for ea
 
 ## What is left
 
-A mount that lies inside another of the same volume is passed over, since the way there sends requests. So is one that is covered or detached, or in a namespace without a process.
+A mount that lies inside any mount of FUSE is passed over, since the way there sends requests. One inside an NFS mount that hangs holds up the search, and so the freeing of removed files that this kernel has.
+Also passed over is one that is covered or detached, or in a namespace without a process.
 No walk is made where only a subdirectory is still mounted.
 
 ## Test

@@ -120,7 +120,7 @@ pub fn whole_list_of_locks() -> Option<String> {
 }
 
 /// The processes, threads or descriptors that `dir` lists.
-pub fn listing(dir: &str) -> Option<Vec<u32>> {
+fn listing(dir: &str) -> Option<Vec<u32>> {
     at(dir, |dir| {
         let number = |entry: std::fs::DirEntry| entry.file_name().to_str()?.parse().ok();
         std::fs::read_dir(dir)?.filter_map(|entry| entry.map(number).transpose()).collect()

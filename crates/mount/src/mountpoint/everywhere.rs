@@ -9,7 +9,8 @@ use crate::looks::{numbers_in, read_list, target_of};
 /// The first mount of a namespace can be its own parent.
 const DEPTH_MAX: usize = 64;
 
-/// Paths to those that show the whole file system, or else to those that do not. None leads through another mount of it.
+/// Paths to those that show the whole file system, or else to those that do not. None leads through a mount of FUSE, which
+/// may not answer, or may say `ENOMEM` for ever.
 pub fn mounts_of(connection: Connection, are_whole: bool) -> impl Iterator<Item = PathBuf> {
     let mut views = HashSet::new();
     // A process sees only what lies below its root.
@@ -20,9 +21,7 @@ pub fn mounts_of(connection: Connection, are_whole: bool) -> impl Iterator<Item 
         let is_wanted = |mount: &&super::Mount| {
             let above =
                 || std::iter::successors(table.parent_of(mount), |it| table.parent_of(it)).take(DEPTH_MAX);
-            mount.is_of(connection)
-                && mount.is_whole() == are_whole
-                && !above().any(|it| it.is_of(connection))
+            mount.is_of(connection) && mount.is_whole() == are_whole && !above().any(super::Mount::is_fuse)
         };
         let path = |dir: PathBuf| {
             Path::new(&format!("/proc/{process}/root")).join(dir.strip_prefix("/").unwrap_or(&dir))

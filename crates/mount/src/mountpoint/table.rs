@@ -88,6 +88,10 @@ impl Mount {
         OUR_TYPES.contains(&self.0.fs_type.as_str())
     }
 
+    pub(crate) fn is_fuse(&self) -> bool {
+        self.0.fs_type.starts_with("fuse")
+    }
+
     /// Whether the kernel lets other users in than the one who has mounted it.
     pub fn admits_others(&self) -> bool {
         self.0.super_options.contains_key("allow_other")
