@@ -30,5 +30,6 @@ The simulator's and `torture`'s seeds with LIO have that fault too.
 These still rest on LIO's lock. The trial can miss, and says nothing of a disk that is spoiled later.
 
 - Nodes and tools of 0.2.0. The trial sees only those that have a slot.
+- A volume that has no feature which 0.2.0 lacks. Its swaps take turns, but are still COMPARE AND WRITEs, which LIO of 6.1 does not end cleanly.
 - LIO under another vendor's name, and a mount with `--initiator-name`, which is refused there unless it is running or read-only.
 - The mark of a drain (`iscsi/src/drain_mark.rs`). The registrar writes it, and a turn waits for the registrar. It is written with several portal groups, which a fresh mount refuses, and once when the feature `drain-marks` is turned on under a mounted node.

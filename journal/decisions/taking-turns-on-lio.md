@@ -37,7 +37,12 @@ A lock seemed to be out of the question, since breaking it takes a fence, and a 
 - swaps go out only in the login that the node had before it raised its flag;
 - whoever has waited for 0.3 s ends that login, and then preempts the flag's key, which is new for each turn.
 
-A wrong guess costs the holder a new login. The swap is still a COMPARE AND WRITE, so beside nodes of 0.2.0 all is as safe as it was.
+A wrong guess costs the holder a new login.
+
+At first the swap in a turn was always a COMPARE AND WRITE, so that beside nodes of 0.2.0 all is as safe as it was. Then the real LIO of 6.1 stopped answering once, just as a lone mount would reset the unit beside its keepers' swaps.
+Its source shows a third fault, which fits that and was not proved to be the cause. If a reset or a closing connection ends a swap during its read, `target_cmd_interrupted` lets the command go, and its callback starts the write all the same. So no login waits for that write.
+
+Hence **a swap is a read and a plain write once the volume has a feature that 0.2.0 lacks** (`iscsi/src/plain_swap.rs`), as every new one has. LIO then gets no COMPARE AND WRITE from a node. To go by the list of keys instead would have missed an old node that mounts during a turn.
 
 ## The heartbeats (`cluster/src/liveness/heartbeat.rs`)
 
@@ -74,7 +79,7 @@ On the real LIO of Linux 6.1, in an emulated guest on a busy machine, one run ea
 
 ## What it costs, on LIO only
 
-- A swap takes two listings and two changes of a key more. LIO rewrites its file of registrations at each change, and does not sync it. A loss of its power just after a change of the view is thus likelier to leave that file stale, which [vetting](multipath.md) covers, or empty, which stops all nodes until `fsck`. That was not tried.
+- A swap takes two listings, two changes of a key and a read more. LIO rewrites its file of registrations at each change, and does not sync it. A loss of its power just after a change of the view is thus likelier to leave that file stale, which [vetting](multipath.md) covers, or empty, which stops all nodes until `fsck`. That was not tried.
 - Each node has a second session and registration. READ FULL STATUS must name both, which [halves the number of nodes](../bugs/a-cut-list-proved-a-fence.md), to about 340. A whole farm that comes back before it is fenced takes registrations from the dead.
 - An idle node sends 30 commands a second, not 20, and a heartbeat takes two round trips.
 - A node that dies or pauses in its turn holds up all swaps for 0.3 s and a login. If its portal group is lost too, that is 3 minutes. A swap that the storage holds stops all others, as it did.

@@ -72,6 +72,10 @@ pub trait Device: Any + Fencing + Trials {
     /// then slow, and atomic only among the handles that do.
     fn takes_turns(&self) -> bool;
 
+    /// Says that no release which takes no turns can use the disk any more. Where there are turns, a compare-and-write is from
+    /// then on a read and a write.
+    fn assume_all_take_turns(&self);
+
     /// [`Device::compare_and_write`], without waiting for a turn. Where there are turns, it may not be atomic.
     async fn compare_and_write_out_of_turn(
         &self,

@@ -273,6 +273,12 @@ impl Features {
         self.is_announced(feature) && self.compatible.get() & feature.mask() != 0
     }
 
+    /// Whether every release that can use the volume [takes turns](crate::Protocols::take_turns).
+    pub fn admit_only_turns(self) -> bool {
+        let is_new = |protocol| crate::Protocols { oldest: protocol, newest: protocol }.take_turns();
+        Feature::ALL.iter().any(|feature| self.is_active(*feature) && is_new(feature.about().protocol))
+    }
+
     /// The first step of turning `feature` on.
     pub fn announce(&mut self, feature: Feature) {
         self.incompatible |= U64::new(feature.mask());

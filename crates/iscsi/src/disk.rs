@@ -257,6 +257,10 @@ impl Device for Initiator {
         self.shared.session.0.has_turns()
     }
 
+    fn assume_all_take_turns(&self) {
+        self.shared.session.0.all_take_turns.set(true);
+    }
+
     async fn compare_and_write_out_of_turn(
         &self,
         offset: u64,
@@ -284,7 +288,9 @@ impl Initiator {
             let request = Request::writing(cdb, [old, new].concat().into());
             match key {
                 Some(key) => self.shared.session.0.swap_in_turn(key, request).await,
-                None => self.submit(request).await,
+                // A session that cannot take turns has nothing but the disk's own lock.
+                None if !self.shared.session.0.takes_turns() => self.submit(request).await,
+                None => self.shared.session.0.carry_out(request, async |it| self.submit(it).await).await,
             }
         };
         let (mut attempts, mut was_made) = (Attempts::begin(&self.shared.session.0.lost_writes), false);

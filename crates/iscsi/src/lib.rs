@@ -18,7 +18,7 @@
 //! sentinel            keeping the reservation through restarts of the disk and its controllers
 //! trials, settings    trying all that on a disk, before a volume relies on it
 //! race                whether two compare-and-writes of one sector can both win
-//! turns               keeping them apart ourselves, on a disk that does not
+//! turns, plain_swap   keeping them apart ourselves, on a disk that does not
 //! drain_mark          telling fencers that this node waits for a write on a lost path
 //! connection, queue   one TCP stream, and whose turn it is there
 //! bulk                threads for file data: further sessions that only read, and a pump for writes
@@ -39,6 +39,7 @@ mod login;
 mod lost_writes;
 mod negotiation;
 mod path;
+mod plain_swap;
 mod probe;
 mod queue;
 mod race;

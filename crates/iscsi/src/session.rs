@@ -96,6 +96,8 @@ pub(crate) struct Session {
     pub marker: Marker,
     pub resets: Resets,
     pub turns: Turns,
+    /// See [`Device::assume_all_take_turns`](allmend_device::Device::assume_all_take_turns).
+    pub all_take_turns: Cell<bool>,
     pub stats: RefCell<Stats>,
 }
 

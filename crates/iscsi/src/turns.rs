@@ -326,7 +326,8 @@ async fn send_waiting(session: &Session, path: &Path, login: u64) {
     let (due, rest): (VecDeque<_>, _) = waiting.take().into_iter().partition(is_due);
     waiting.replace(rest);
     let send = async |swap: Waiting| {
-        let mut reply = session.submit_in_login(path, login, swap.request.clone()).await;
+        let in_login = async |request| session.submit_in_login(path, login, request).await;
+        let mut reply = session.carry_out(swap.request.clone(), in_login).await;
         reply.reissued |= swap.reissued;
         if reply.result == Err(Error::Closed) {
             reached("a swap lost its turn");

@@ -116,6 +116,10 @@ impl Device for Luns {
         self.first().takes_turns()
     }
 
+    fn assume_all_take_turns(&self) {
+        self.first().assume_all_take_turns();
+    }
+
     async fn compare_and_write_out_of_turn(
         &self,
         offset: u64,

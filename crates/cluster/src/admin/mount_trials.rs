@@ -23,6 +23,9 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// Fails if two compare-and-writes of one sector both win. It must come before the claim of a slot, which is one of those.
 /// Where nodes take turns, it matters only beside one that does not.
 pub(crate) async fn try_swaps(me: &Registrant) -> Result<()> {
+    if me.disk.takes_turns() && me.features.get().admit_only_turns() {
+        return Ok(());
+    }
     let may_swap_out_of_turn = |tenant: &Tenant| !tenant.fenced && !tenant.protocols.take_turns();
     if me.disk.takes_turns()
         && !me

@@ -7,7 +7,7 @@ use allmend_disk::Faults;
 use allmend_env::sim::{self, Fault};
 use allmend_env::{random, sleep};
 use allmend_format::slot::Control;
-use allmend_format::{InSector, Protocols, SECTOR_BYTES, Slot};
+use allmend_format::{Feature, Features, InSector, Protocols, SECTOR_BYTES, Slot};
 
 use crate::farm::{Farm, ms, pick, simulate, trap, until};
 
@@ -28,8 +28,22 @@ fn appliance() -> Faults {
     }
 }
 
+/// Half of the volumes admit release 0.2.0, so that their swaps are COMPARE AND WRITEs on LIO too.
 async fn format(slots: u16, faults: Faults) -> Rc<Farm> {
-    let farm = Farm::format(slots).await;
+    format_admitting(pick(&[false, true]), slots, faults).await
+}
+
+async fn format_admitting(old_nodes: bool, slots: u16, faults: Faults) -> Rc<Farm> {
+    let farm = Farm::format_with(slots, 1, |superblock| {
+        if old_nodes {
+            superblock.features = Features::default();
+            for feature in Feature::REQUIRED {
+                superblock.features.announce(*feature);
+                superblock.features.activate(*feature);
+            }
+        }
+    })
+    .await;
     farm.disk.set_faults(faults);
     farm
 }
@@ -170,6 +184,9 @@ fn counting_by_swaps_there_never_has_two_winners() {
             host.spawn(async move {
                 let disk = farm.connect().await;
                 register_key(&disk, farm.timing.get()).await.unwrap();
+                if farm.superblock.features.admit_only_turns() {
+                    disk.assume_all_take_turns();
+                }
                 loop {
                     let old = disk.read(COUNTER, SECTOR_BYTES).await.unwrap().as_chunks().0[0];
                     let (count, mut new) = (u64::from_le_bytes(old.as_chunks().0[0]), old);
@@ -200,7 +217,7 @@ fn counting_by_swaps_there_never_has_two_winners() {
 #[test]
 fn idle_nodes_send_lio_no_swap_and_keep_their_leases_though_it_is_slow() {
     simulate(2, async || {
-        let farm = format(16, Faults { latency_us: 300, ..lio() }).await;
+        let farm = format_admitting(true, 16, Faults { latency_us: 300, ..lio() }).await;
         farm.mount_all(0..16).await;
         farm.disk.set_faults(Faults { latency_us: 15_000, ..farm.disk.faults() });
         let lapses = || (0..16).map(|index| farm.node(index).stats().lease_lapses).sum::<u64>();
@@ -241,7 +258,8 @@ fn a_paused_node_is_declared_void_there_with_no_mark_and_comes_back() {
 #[test]
 fn beside_a_node_that_takes_no_turns_a_spoiled_lio_is_still_refused() {
     simulate(4, async || {
-        let farm = spoiled_lio(4, lio()).await;
+        let farm = format_admitting(true, 4, lio()).await;
+        spoil(&farm, 16).await;
         farm.mount_all([0]).await;
         let slot = farm.node(0).me().slot;
         let mut control: Control = farm.control(slot);
@@ -263,5 +281,20 @@ fn no_flag_outlasts_the_last_node_to_leave() {
         }
         let registered = farm.disk.report().initiators.into_iter().filter(|it| it.registered);
         assert_eq!(Vec::from_iter(registered.map(|it| it.name)), ["iqn.2026-01.org.allmend:sentinel"]);
+    });
+}
+
+#[test]
+fn on_a_volume_that_admits_no_old_node_lio_is_sent_no_compare_and_write_at_all() {
+    simulate(8, async || {
+        let farm = format_admitting(false, 8, lio()).await;
+        farm.mount_all(0..4).await;
+        farm.host(0).kill();
+        farm.host(1).pause();
+        sleep(ms(1000)).await;
+        farm.host(1).resume();
+        farm.settle().await;
+        farm.latest(2).unmount().await;
+        assert_eq!(farm.disk.counters().compare_and_writes, 0);
     });
 }
