@@ -31,5 +31,5 @@ These still rest on LIO's lock. The trial can miss, and says nothing of a disk t
 
 - Nodes and tools of 0.2.0. The trial sees only those that have a slot.
 - A volume that has no feature which 0.2.0 lacks. Its swaps take turns, but are still COMPARE AND WRITEs, which LIO of 6.1 does not end cleanly.
-- LIO under another vendor's name, and a mount with `--initiator-name`, which is refused there unless it is running or read-only.
+- LIO under another vendor's name, and LIO with an access list that refuses the names of flags. That takes `--initiator-name`, which is refused there unless the mount is running or read-only.
 - The mark of a drain (`iscsi/src/drain_mark.rs`). The registrar writes it, and a turn waits for the registrar. It is written with several portal groups, which a fresh mount refuses, and once when the feature `drain-marks` is turned on under a mounted node.

@@ -38,6 +38,7 @@ impl Fencing for Initiator {
             // It saves its registrations at each change, and would leave out a sentinel that has not been woken.
             self.is_reserved().await?;
         }
+        session.try_flags_name().await;
         for path in session.paths.borrow().iter() {
             if matches!(path.registration.get(), Registration::Rejected { .. }) {
                 path.registration.set(Registration::Absent);

@@ -23,6 +23,8 @@ use tokio::sync::oneshot;
 
 use crate::aside::Aside;
 use crate::listing::{self, ListedNexus};
+use crate::login::Portal;
+use crate::negotiation::UNAUTHORIZED;
 use crate::path::Path;
 use crate::queue::{Lane, Reply, Request};
 use crate::session::Session;
@@ -58,6 +60,8 @@ pub(crate) struct Turns {
     /// Where the task that takes them keeps its state while there is none.
     idle: RefCell<Option<Taker>>,
     is_taking: Cell<bool>,
+    /// Whether the disk refuses the flag's name.
+    is_barred: Cell<bool>,
 }
 
 /// A swap that waits for a turn.
@@ -95,6 +99,11 @@ pub(crate) fn is_flag(key: u64) -> bool {
     matches!(key & !TAIL, RAISED | LOWERED)
 }
 
+fn flags_portal(owner: &Path) -> Portal {
+    let name = format!("{}{NAME_SUFFIX}", owner.portal.options().initiator_name);
+    owner.portal.posing_as(name, owner.portal.isid())
+}
+
 fn lowered(owner_key: u64) -> u64 {
     LOWERED | owner_key & TAIL
 }
@@ -105,11 +114,22 @@ impl Session {
         self.vendor.get() == Vendor::Lio
     }
 
-    /// Whether this session does. With a name that was given, an access list may refuse the flag's.
+    /// Whether this session does.
     pub fn takes_turns(&self) -> bool {
-        self.has_turns()
-            && self.standing.borrow().needs_admission()
-            && self.paths.borrow().iter().all(|path| path.portal.options().has_fresh_name())
+        self.has_turns() && self.standing.borrow().needs_admission() && !self.turns.is_barred.get()
+    }
+
+    /// Finds out whether the disk has an access list that refuses the flag of a name that was given. It then refuses every
+    /// name that a node draws too, so nobody takes turns.
+    pub async fn try_flags_name(&self) {
+        let is_given = |path: &Rc<Path>| path.is_up() && !path.portal.options().has_fresh_name();
+        let Some(path) = self.all_paths().into_iter().find(is_given).filter(|_| self.has_turns()) else {
+            return;
+        };
+        match flags_portal(&path).log_in().await {
+            Ok(link) => link.log_out().await,
+            Err(error) => self.turns.is_barred.set(error.kind() == UNAUTHORIZED),
+        }
     }
 
     /// Sends `swap` while no other node that takes turns has one outstanding. This session is registered under `key`.
@@ -297,8 +317,7 @@ impl Flag {
             Some(aside) => aside,
             None => {
                 let portal = &self.owner.portal;
-                let name = format!("{}{NAME_SUFFIX}", portal.options().initiator_name);
-                let aside = Aside::open(main, &self.owner, portal.posing_as(name, portal.isid())).await;
+                let aside = Aside::open(main, &self.owner, flags_portal(&self.owner)).await;
                 if aside.is_none() && !std::mem::replace(&mut self.has_warned, true) {
                     tracing::warn!("waiting for the disk at {portal} to admit this node's second session");
                 }

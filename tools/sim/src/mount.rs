@@ -179,15 +179,11 @@ impl Mount {
             stride_bytes: (farm.scenario.cache_bytes / 16).clamp(4 << 10, 1 << 20),
             unmapping: farm.scenario.unmapping,
         };
-        Fs::mount(farm.connect(&self.initiator(farm)).await?, config).await
+        Fs::mount(farm.connect(&self.initiator()).await?, config).await
     }
 
-    pub fn initiator(&self, farm: &Farm) -> String {
-        match farm.scenario.calm_disk.swaps_like_lio {
-            // A node takes turns only under a name that it might have drawn itself.
-            true => format!("iqn.2026-01.org.allmend:node.{:016x}", self.number),
-            false => format!("iqn.2027-01.sim:mount{}", self.number),
-        }
+    pub fn initiator(&self) -> String {
+        format!("iqn.2027-01.sim:mount{}", self.number)
     }
 
     /// The file system, from when it is mounted until the process ends.
@@ -202,7 +198,7 @@ impl Mount {
     /// Whether the disk has sessions of this mount's, and no registration for any.
     pub fn is_fenced(&self, farm: &Farm) -> bool {
         farm.disks().any(|disk| {
-            let (name, sessions) = (self.initiator(farm), disk.report().initiators);
+            let (name, sessions) = (self.initiator(), disk.report().initiators);
             let mut own = sessions.iter().filter(|session| session.name == name).peekable();
             own.peek().is_some() && own.all(|session| !session.registered)
         })

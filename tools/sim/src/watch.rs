@@ -40,8 +40,8 @@ impl Farm {
                 mount.buried.set(Some(self.history.now()));
                 // One that leaves takes itself out of the view, and gives its key up afterwards.
                 if !mount.is_leaving() {
-                    let admitted = self.admitted().get(&mount.initiator(self)).copied().unwrap_or(0);
-                    self.watch.admitted.borrow_mut().insert(mount.initiator(self), admitted);
+                    let admitted = self.admitted().get(&mount.initiator()).copied().unwrap_or(0);
+                    self.watch.admitted.borrow_mut().insert(mount.initiator(), admitted);
                 }
             }
         }

@@ -8,6 +8,7 @@ use allmend_env::sim::{self, Fault};
 use allmend_env::{random, sleep};
 use allmend_format::slot::Control;
 use allmend_format::{Feature, Features, InSector, Protocols, SECTOR_BYTES, Slot};
+use allmend_iscsi::Options;
 
 use crate::farm::{Farm, ms, pick, simulate, trap, until};
 
@@ -297,4 +298,22 @@ fn on_a_volume_that_admits_no_old_node_lio_is_sent_no_compare_and_write_at_all()
         farm.latest(2).unmount().await;
         assert_eq!(farm.disk.counters().compare_and_writes, 0);
     });
+}
+
+#[test]
+fn a_node_with_a_given_name_takes_turns_too_unless_the_disk_refuses_that_of_its_flag() {
+    for refuses_secrets in [false, true] {
+        simulate(1, async || {
+            let farm = format_admitting(false, 2, lio()).await;
+            let options =
+                Options { initiator_name: "iqn.2026-01.org.example:n0".to_owned(), ..Options::default() };
+            let disk = allmend_iscsi::connect(&farm.disk.url(), options).await.unwrap();
+            farm.disk.set_faults(Faults { refuses_secrets, ..farm.disk.faults() });
+            register_key(&disk, farm.timing.get()).await.unwrap();
+            disk.assume_all_take_turns();
+            let swap = disk.compare_and_write(1 << 39, &[0; SECTOR_BYTES], &[1; SECTOR_BYTES]).await;
+            assert_eq!(swap, Ok(allmend_iscsi::Swap::Done));
+            assert_eq!(farm.disk.counters().compare_and_writes, u64::from(refuses_secrets));
+        });
+    }
 }
