@@ -69,12 +69,13 @@ Other disks keep the old way: there one command does all this.
 
 There, a node without the turns, the second look, the striker's login or the doubt after a late heartbeat each fails a test.
 
-On the real LIO of Linux 6.1, in an emulated guest on a busy machine, one run each:
+On the real LIO, of Linux 6.1 unless said, in an emulated guest on a busy machine, one run each:
 
 | | |
 |---|---|
 | Three nodes of 0.2.0 on a target that its `mkfs` had spoiled, reloaded one by one | The first two raised the alert. A fresh mount was refused before, and worked afterwards. |
 | Then eight nodes started together six times, with kills and pauses | No slot was shared, none of 306 synced files was lost, and `fsck` was clean. The last had mounted after 1.8 to 5.4 s, and once after 13 s. |
+| Eight started together twenty times on a spoiled LIO of 6.12, with kills and pauses | No slot was shared, none of 888 synced files was lost, and `fsck` was clean. The last had mounted after 2 to 6 s. In four rounds in a row it took 18 to 26 s, and a slot lock once 6 s: the machine was overloaded then, which slows each of a turn's commands. The old way was not timed beside that. |
 | A small save among 8 idle nodes, at 30 ms a write | 134 ms |
 
 ## What it costs, on LIO only
@@ -86,3 +87,8 @@ On the real LIO of Linux 6.1, in an emulated guest on a busy machine, one run ea
 - A dead node's flag stays registered until another node has a turn, or leaves. At first that held for those that leave too, but the real LIO then kept its reservation after the last had gone.
 
 [The bug's page](../bugs/two-nodes-took-one-slot-on-lio.md#what-is-left) lists who still swaps out of turn.
+
+## Not done
+
+- Sixteen nodes or more have not run on the real LIO, only 64 in the simulator.
+- The turns are not fair, and all sectors share one. If a slow target makes that hurt, let a flag's key say which sectors it is for, so that keepers do not hold up the view.
