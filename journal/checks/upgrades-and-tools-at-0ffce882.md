@@ -15,7 +15,7 @@ Each program is in [`tests/known-bugs`](../../tests/known-bugs/README.md), and h
 | 2 | After the upgrade and `umount -f`, a job that has mapped a file under the old release is not killed, and loads old bytes. | B9, C5 | 3 of 3 | `bytes/upgraded_mapping_stays_old.py` |
 | 3 | The reload of the last old node fails the reads of a log that another node appends to, with `EPERM`. | R6 | 4 of 4 | `bytes/reload_fails_reads.py last` |
 | 4 | So does a reload of three new nodes of four at once. | R6 | 3 of 5, and 46 reads in ten more | `bytes/reload_fails_reads.py together` |
-| 5 | Files that are held with `O_PATH` are freed if they are removed just before or during their holder's reload. The old release does it too. | R4, R6 | 57 and 63 of 200 | `names/reload_frees_held_files.py` |
+| 5 | Files that are held with `O_PATH` are freed if they are removed just before or during their holder's reload. The old release does it too. | R4, R6 | 57 and 63 of 200 | [fixed](../bugs/a-reload-freed-files-that-were-only-held.md) |
 | 6 | A lone node's takeover under another `--name` takes 10 s, and kills the holders of locks. | R6, R16 | 3 of 3 | `hangs/lone_node_is_renamed.py` |
 | 7 | A mount that the new release has begun says `ENODEV` to shared mappings for reading, once it has gone back to the old. | O10, R6 | 3 of 3 | `bytes/going_back_refuses_mappings.py` |
 | 8 | The manual's `rsync` to replace a wrong file skips a damaged one, and exits with 0. | The manual | 2 of 2 | `damage/restore_skips_a_damaged_file.py` |

@@ -5,7 +5,7 @@
 //! without a name gains no holder, so the answers stay true.
 //!
 //! Calls wait for sweeps, so a sweep does not wait for a node that is silent or slow. It leaves all that such a node may hold
-//! (see `space/unanswered`).
+//! (see `space/unanswered`). So it does during an upgrade, when nobody can answer for one of the kernels.
 
 mod asking;
 
@@ -48,17 +48,25 @@ impl Fs {
         if !heard_of.is_empty() {
             self.held.pause_until.set(now() + PAUSE_MAX.min(PAUSE_PER_MEMBER * self.members().len() as u32));
         }
+        let members = self.members();
+        let was_in_upgrade = !heard_of.is_empty() && self.may_be_in_upgrade().await;
         let Report { held: found, mute } = self.ask_members(&orphans, &heard_of).await;
+        // An upgrade that has begun and ended meanwhile has brought a new member.
+        let has_missed_kernel = was_in_upgrade
+            || !heard_of.is_empty()
+                && (self.may_be_in_upgrade().await || self.members().iter().any(|it| !members.contains(it)));
 
         let view = self.cluster.view();
         let is_unfenced = |node: &NodeId| view.standing(*node).is_some_and(|it| it != Standing::Expired);
         let (all_answered, i_answered) = (!mute.iter().any(is_unfenced), !mute.contains(&self.cluster.me()));
         unheard_of.iter().for_each(|file| self.orphans.unanswered.note(*file, i_answered));
-        heard_of.iter().for_each(|file| self.orphans.unanswered.note(*file, all_answered));
+        heard_of
+            .iter()
+            .for_each(|file| self.orphans.unanswered.note(*file, all_answered && !has_missed_kernel));
 
         let mut held = self.held.files.borrow_mut();
         // What a node has said before stands for as long as it cannot be asked.
-        if mute.is_empty() {
+        if mute.is_empty() && !has_missed_kernel {
             orphans.iter().for_each(|file| _ = held.remove(file));
         }
         held.extend(found);

@@ -69,6 +69,11 @@ impl Fs {
         }
     }
 
+    /// Whether some mount may be without a node, or have one that does not know its kernel yet.
+    pub(crate) async fn may_be_in_upgrade(&self) -> bool {
+        self.is_trustee() || !self.in_upgrades().await.is_empty() || self.is_trustee()
+    }
+
     /// Waits for the trusts that are held now. False if no node takes part in an upgrade.
     async fn outlast_upgrades(&self) -> bool {
         let is_trustee = self.is_trustee();
