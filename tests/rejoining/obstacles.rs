@@ -146,8 +146,6 @@ fn a_running_program_that_was_touched_outlives_its_node() {
     rig.shell("cp /bin/cat 1/program");
     let job = rig.job("cat = subprocess.Popen(['cat'], executable='./program', stdin=-1); pause(); cat.stdin.close(); say(cat.wait())");
     rig.start_job(1, "os.utime('program')").expect(&[]);
-    rig.set_failpoints("fuse.program.noted hold 1");
-    rig.node(0).wait_for_failpoint("fuse.program.noted");
     rig.renew(Fault::Kill);
     job.expect(&["0"]);
     rig.finish();

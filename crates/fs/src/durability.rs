@@ -59,6 +59,13 @@ impl Fs {
             && (self.orphans.spared.rejoins.get() || self.journal.is_durable(self.last_new_path.get()))
     }
 
+    /// The version of the contents of `file`, if its lock is here and they are durable. Any other version may come twice.
+    pub fn durable_version(&self, file: FileId) -> Option<u64> {
+        let inode = self.inodes.borrow().get(&file).cloned()?;
+        let is_durable = !inode.has_unwritten() && self.is_committed(Commit(inode.last_change.get()));
+        is_durable.then(|| inode.fields().content_version.get())
+    }
+
     /// Every transaction so far, unless they are all durable.
     pub fn open_commit(&self) -> Option<Commit> {
         Some(Commit(self.journal.last())).filter(|it| !self.is_committed(*it))

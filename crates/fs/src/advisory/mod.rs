@@ -29,7 +29,7 @@ use std::ops::Range;
 use std::rc::{Rc, Weak};
 
 use allmend_cluster::View;
-use allmend_env::{Instant, failpoint, reached};
+use allmend_env::{Instant, failpoint, now, reached};
 use allmend_format::{FileId, NodeId};
 use allmend_locks::{Guard, Mode, Pin};
 use futures::future::join_all;
@@ -193,7 +193,13 @@ impl Fs {
     /// Like [`Fs::try_lock`], but waits for the locks that are in the way. Deadlocks are not detected.
     #[allmend_env::boxed]
     pub async fn lock(&self, handle: &Handle, claim: &Claim) -> Result<()> {
-        self.unless_stopped(self.wait_for_lock(handle, claim)).await
+        self.lock_since(handle, claim, now()).await
+    }
+
+    /// The same for a caller who has wanted it `since` that moment, which gives its place among the waiters.
+    #[allmend_env::boxed]
+    pub async fn lock_since(&self, handle: &Handle, claim: &Claim, since: Instant) -> Result<()> {
+        self.unless_stopped(self.wait_for_lock(handle, claim, since)).await
     }
 
     /// A lock that is in the way of `claim`, if any is.

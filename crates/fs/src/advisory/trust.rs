@@ -3,8 +3,8 @@
 //! A *trustee* pins what that node had pinned, and answers for its locks as it does for its own. So to all others,
 //! of whatever release, the locks have merely gained a holder. It says at the end whether it has kept them throughout.
 //!
-//! It also stands in for that node's kernel: it keeps writers from its programs, extenders waiting until it has their sizes, and
-//! renames until it can follow them.
+//! It also stands in for that node's kernel: it keeps writers from its programs and starters from those that it writes, extenders
+//! waiting until it has their sizes, and renames until it can follow them.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::quota::Quota;
 use super::table::{Claim, Origin, Table};
 use super::{Advisory, obstacle_in};
-use crate::peers::{Channel, EXTENDED, Question, RUNS};
+use crate::peers::{Channel, EXTENDED, Question, RUNS, WRITES};
 use crate::{Fs, ListPin, Lock, Result};
 
 pub(super) const ENTRUST: Question<Estate, bool> = Question::new(Channel::Entrust);
@@ -83,6 +83,8 @@ struct Trust {
     from: NodeId,
     /// Those of the open files from which programs run.
     running: RefCell<FxHashSet<FileId>>,
+    /// The programs among them that are open for writing, each with the pin that has their starters ask this node.
+    written: RefCell<FxHashMap<FileId, ListPin>>,
     /// Each table with whether its file is a WAL index.
     tables: FxHashMap<FileId, (Table, bool)>,
     open: FxHashSet<FileId>,
@@ -165,6 +167,16 @@ impl Fs {
         self.advisory.trusts.runs(file)
     }
 
+    /// Whether the program `file` is open for writing on a mount that is changing hands.
+    pub(crate) fn is_written_in_trust(&self, file: FileId) -> bool {
+        self.advisory.trusts.held.borrow().values().any(|it| it.written.borrow().contains_key(&file))
+    }
+
+    /// Whether this node is looking for trustees, or leaving.
+    pub(crate) fn is_bequeathing(&self) -> bool {
+        self.advisory.trusts.accepting.get() != Accepting::Anyones
+    }
+
     pub(crate) fn is_trustee(&self) -> bool {
         !self.advisory.trusts.is_empty()
     }
@@ -191,11 +203,16 @@ impl Fs {
         let Some(_turn) = self.background_turn().filter(|_| is_welcome) else { return false };
         let tables = estate.locked.iter().map(|it| (it.file, (it.table(), it.is_wal_index))).collect();
         let open = estate.open.iter().copied().collect();
-        let (running, is_outwaited, pins) = Default::default();
-        let (id, trust) = (estate.id, Rc::new(Trust { from, running, tables, open, is_outwaited, pins }));
+        let (running, written, is_outwaited, pins) = Default::default();
+        let trust = Rc::new(Trust { from, running, written, tables, open, is_outwaited, pins });
+        let id = estate.id;
         trusts.held.borrow_mut().insert(id, trust.clone());
 
-        let (pins, ()) = futures::future::join(self.pin_estate(&estate), self.find_programs(&trust)).await;
+        let pin = async {
+            let pins = self.pin_estate(&estate).await?;
+            self.find_writers(&trust).await.map(|()| pins)
+        };
+        let (pins, ()) = futures::future::join(pin, self.find_programs(&trust)).await;
         failpoint("fs.trust.after_pins").await;
         // Whoever has passed over that node's locks has had a view in which it had expired. The grants have brought
         // that view here.
@@ -225,6 +242,22 @@ impl Fs {
             }
         };
         stream::iter(&trust.open).for_each_concurrent(PINNING_WIDTH, ask).await;
+    }
+
+    /// For one that has had each file's lock, before which its writers have registered.
+    async fn find_writers(&self, trust: &Trust) -> Result<()> {
+        let ask = async |file: &FileId| {
+            let presence = Lock::Presence(file.block());
+            if self.locks.holders(presence.key()).await?.contains(&trust.from)
+                && self.ask(trust.from, WRITES, file).await != Ok(false)
+            {
+                let pin = self.pin_list(presence).await?;
+                trust.written.borrow_mut().insert(*file, pin);
+            }
+            Ok(())
+        };
+        let files = stream::iter(trust.open.iter().filter(|it| !it.is_directory()));
+        files.map(ask).buffer_unordered(PINNING_WIDTH).try_collect().await
     }
 
     /// Returns once each kernel for which this node keeps `file` has this `size`: its node says so, or its successor has ended

@@ -5,7 +5,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, now, pause_for, spawn, timeout};
+use allmend_env::{Instant, failpoint, now, pause_for, spawn, timeout};
 use allmend_format::{FileId, NodeId};
 use tokio::sync::oneshot;
 
@@ -42,9 +42,9 @@ impl Advisory {
 }
 
 impl Fs {
-    /// Takes the lock, after those who have waited longer and can have theirs.
-    pub(super) async fn wait_for_lock(&self, handle: &Handle, claim: &Claim) -> Result<()> {
-        let (file, since) = (handle.file(), now());
+    /// Takes the lock, after those who began to wait before `since` and can have theirs.
+    pub(super) async fn wait_for_lock(&self, handle: &Handle, claim: &Claim, since: Instant) -> Result<()> {
+        let file = handle.file();
         let is_behind = self.advisory.lines.borrow().contains_key(&file) && self.needs_turn(handle, claim)?;
         let mut obstacle = match is_behind {
             true => Some(None),
@@ -82,6 +82,7 @@ impl Fs {
     async fn wait_here(&self, file: FileId, claim: &Claim, origin: Origin, since: Instant) -> Place {
         let rank = (since, self.advisory.next_ticket());
         let mut place = self.line(file).join(rank, claim.clone(), origin, &self.is_blocked_in(file));
+        failpoint("fs.advisory.in_line").await;
         place.called().await;
         place
     }

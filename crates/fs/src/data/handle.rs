@@ -51,6 +51,7 @@ pub struct Handle {
     pub(super) losses_seen: Cell<u32>,
     /// The inode's count of them when it was opened.
     losses_at_open: u32,
+    version_at_open: u64,
     pub(super) stream: Arc<Stream>,
     pub(super) chase: Chase,
     /// Set once an advisory lock has been taken through this handle.
@@ -76,6 +77,11 @@ impl Handle {
         self.file
     }
 
+    /// The version of the file's contents when it was opened. Unlike a time, nobody can set that.
+    pub fn version_at_open(&self) -> u64 {
+        self.version_at_open
+    }
+
     /// How many of the losses that its file has counted need no report through it.
     pub fn losses_seen(&self) -> u32 {
         self.losses_seen.get()
@@ -94,6 +100,7 @@ impl Fs {
         let (attr, locked) = self.stat_and_lock(file).await?;
         let unpinned = || Handle {
             losses_at_open: 0,
+            version_at_open: 0,
             file,
             open: None,
             failures_seen: Cell::new(0),
@@ -163,12 +170,20 @@ impl Fs {
             _ = Box::pin(self.write_back_if_buffered(file)).await;
         }
         let (opened, may_be_running) = restart_if_void(async || {
-            let locked = self.shared(file).await?;
-            locked.permissions(self).await?.check_open(caller, rights)?;
-            if rights == crate::EXECUTE && !locked.lacks_writers.get() {
-                Box::pin(self.expect_no_writer(&locked)).await?;
+            loop {
+                let locked = self.shared(file).await?;
+                locked.permissions(self).await?.check_open(caller, rights)?;
+                if rights == crate::EXECUTE
+                    && !locked.lacks_writers.get()
+                    && let retained = Box::pin(self.admit_runner(&locked)).await?
+                    && !retained.is_empty()
+                {
+                    drop(locked);
+                    Box::pin(self.outlast_retained_writers(file, &retained)).await?;
+                    continue;
+                }
+                return Ok(((self.handle(&locked), self.attr(&locked)), locked.may_be_running()));
             }
-            Ok(((self.handle(&locked), self.attr(&locked)), locked.may_be_running()))
         })
         .await?;
         if !may_be_running || rights & crate::WRITE == 0 {
@@ -294,6 +309,7 @@ impl Fs {
             open: Some(open),
             failures_seen,
             losses_at_open: locked.losses(),
+            version_at_open: locked.fields().content_version.get(),
             losses_seen,
             stream: Arc::default(),
             chase: Chase::default(),

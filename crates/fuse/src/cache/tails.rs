@@ -1,7 +1,8 @@
 //! Which files this mount's programs may be following as they change, as `tail -f` does.
 //!
 //! Should the node die, the writers of those wait for its successor, so that no read has to fail (`calls/takeover/ends.rs`), and no
-//! page is old. They are the files that stay open for reading. One that is left out costs an error, and never a wrong answer.
+//! page is old. They are the files that stay open for reading, and the programs that keep running.
+//! One that is left out costs an error, and never a wrong answer.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -18,7 +19,7 @@ use crate::protocol::abi::NodeId;
 use crate::tables::inodes::InodeRecord;
 
 /// A file that is just opened, read and closed costs no message.
-const OPEN_MIN: Duration = Duration::from_millis(100);
+pub const OPEN_MIN: Duration = Duration::from_millis(100);
 
 /// A file is quiet if it had not changed for so long when it was opened, until it grows.
 const QUIET_MIN: Duration = Duration::from_secs(600);
@@ -67,6 +68,13 @@ impl Drop for Pinned {
     }
 }
 
+impl Inode {
+    /// Whether it has a reader, or a program runs from it.
+    pub fn may_be_followed(&self) -> bool {
+        self.readers.get() > 0 || self.executions.get() > 0
+    }
+}
+
 impl Cache {
     /// For an `inode` that has been opened, and whose file has this `mtime`.
     pub fn consider_tail(&self, inode: &Inode, mtime: i64) {
@@ -88,7 +96,7 @@ impl Cache {
             Tail::Candidate { pins_max: former, .. } => former < pins_max,
             Tail::Pinned(_) => false,
         };
-        if inode.record.is_some() && inode.readers.get() > 0 && is_news {
+        if inode.record.is_some() && inode.may_be_followed() && is_news {
             *tail = Tail::Candidate { since: now(), pins_max };
             self.tails.candidates.borrow_mut().push(inode.id);
             self.tails.has_candidates.notify_one();

@@ -130,7 +130,7 @@ impl Adapter {
         let save = async { if may_weaken { self.save_before_unlock(&open, thread).await } else { Ok(()) } };
         let take = async {
             if opcode == Opcode::Setlkw {
-                let wait = self.fs.lock(&open.handle, &claim);
+                let wait = self.fs.lock_since(&open.handle, &claim, self.waits_since(request));
                 let prepare = async {
                     // It may have had to wait for the disk first.
                     if self.interrupts.was_signalled(request) {

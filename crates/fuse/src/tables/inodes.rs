@@ -17,7 +17,7 @@ const LOOKUPS: usize = 1;
 const MODE: usize = 2;
 const OWNER: usize = 3;
 const SIZE: usize = 4;
-/// Zero if it has no pages. Otherwise a time at which they were true, as the file's `ctime` tells it.
+/// Zero if it has no pages. Otherwise a state of the file of which they were true: its `ctime`, or a version with [`IS_VERSION`].
 const PAGES: usize = 5;
 const FILE: usize = 6;
 const PARENT: usize = 8;
@@ -34,6 +34,9 @@ const OLD_END: u64 = 1 << 40;
 const TAILED: u64 = 1 << 41;
 /// The last thread that may still be clearing pages, if any, and in the next word from which size on.
 const TRUNCATOR: usize = WORDS - 2;
+
+/// No `ctime` has this bit, so a release that knows only those finds that the pages do not match.
+const IS_VERSION: u64 = 1 << 63;
 
 /// In place of the size, for an inode that only keeps its id from being used: before its first `FORGET`, and after.
 const DISOWNED: [u64; 2] = [u64::MAX, u64::MAX - 1];
@@ -224,8 +227,15 @@ impl InodeRecord {
         self.0.set(PAGES, since.map_or(0, stamp_of));
     }
 
-    /// Whether a file that has these attributes now is as it was when the pages were last true.
-    pub fn pages_match(self, present: &Attr) -> bool {
-        self.0.get(PAGES) == stamp_of(present)
+    /// Notes that its pages, if it has any, are true of this durable `version` of the contents.
+    pub fn date_pages(self, version: u64) {
+        if self.may_have_pages() {
+            self.0.set(PAGES, version | IS_VERSION);
+        }
+    }
+
+    /// Whether a file that has these attributes and this `version` of its contents now is as it was when the pages were last true.
+    pub fn pages_match(self, present: &Attr, version: u64) -> bool {
+        [stamp_of(present), version | IS_VERSION].contains(&self.0.get(PAGES))
     }
 }

@@ -36,7 +36,7 @@ const INBOX: usize = LATE + LATE_MAX;
 
 /// The words in a record and the records in a table, in the order of the fields of [`Tables`]. Each later table takes its
 /// room from the last, which is spare. Older releases have it all as chunks, and never get that far.
-const SHAPES: [(usize, usize); 10] = [
+const SHAPES: [(usize, usize); 12] = [
     (inodes::WORDS, 1 << 24),
     (8, OPEN_MAX),
     (1, OPEN_MAX),
@@ -46,7 +46,9 @@ const SHAPES: [(usize, usize); 10] = [
     (2, OPEN_MAX),
     (2, OPEN_MAX),
     (grants::WORDS, OPEN_MAX / 8),
-    (20, OPEN_MAX),
+    (1, OPEN_MAX),
+    (2, OPEN_MAX),
+    (17, OPEN_MAX),
 ];
 
 /// A word of the header.
@@ -162,6 +164,10 @@ pub struct Tables {
     pub(crate) risks_annex: Table,
     /// The replies that may have yet to give a dentry a timeout.
     grants: Table,
+    /// Beside each record of `handles` through which a program runs, the version of its contents.
+    pub(crate) programs_annex: Table,
+    /// The requests that wait for locks, and since when.
+    pub(crate) waits: Table,
     notes: RefCell<notes::Index>,
 }
 
@@ -200,15 +206,26 @@ impl Tables {
     pub fn open(memory: &'static [AtomicU64]) -> Option<Self> {
         let (header, shrink) = (Self::header_of(memory)?, Self::shrink_of(memory)?);
         let mut rest = &memory[HEADER_WORDS..];
-        let [inodes, handles, begun, risks, chunks, locks, handles_annex, risks_annex, grants] =
-            std::array::from_fn(|index| {
-                let (width, records) = SHAPES[index];
-                let words = rest.split_off(..width * (records >> shrink)).expect("the length was checked");
-                let table =
-                    Table { header, used: &memory[COUNTS + index], words, width, vacant: RefCell::default() };
-                table.vacant.replace(table.used_records().filter(|record| record.get(0) == 0).collect());
-                table
-            });
+        let [
+            inodes,
+            handles,
+            begun,
+            risks,
+            chunks,
+            locks,
+            handles_annex,
+            risks_annex,
+            grants,
+            programs_annex,
+            waits,
+        ] = std::array::from_fn(|index| {
+            let (width, records) = SHAPES[index];
+            let words = rest.split_off(..width * (records >> shrink)).expect("the length was checked");
+            let table =
+                Table { header, used: &memory[COUNTS + index], words, width, vacant: RefCell::default() };
+            table.vacant.replace(table.used_records().filter(|record| record.get(0) == 0).collect());
+            table
+        });
         let notes = notes::Index::read(&chunks).into();
         Some(Self {
             header,
@@ -221,6 +238,8 @@ impl Tables {
             handles_annex,
             risks_annex,
             grants,
+            programs_annex,
+            waits,
             notes,
         })
     }

@@ -14,6 +14,7 @@ use rustix::io::Errno;
 
 use super::begun::Mark;
 use super::{Loser, Loss, Phase, Succession};
+use crate::cache::inodes::Inode;
 use crate::calls::{Adapter, Answer};
 use crate::protocol::abi::{
     CopyIn, GETATTR_HANDLE, GetattrIn, Opcode, TRANSFER_LOCK_OWNER, TransferIn, WRITE_CACHE,
@@ -149,6 +150,9 @@ impl Adapter {
             is_working: false,
             is_refusal_confirmed: Cell::new(false),
         };
+        if opcode == Opcode::Setlkw {
+            succession.begin_wait(unique);
+        }
         let answer = loop {
             if succession.phase.get() != Phase::Serving
                 && let Err(errno) = Box::pin(self.wait_outside(succession, opcode, kind, request)).await
@@ -171,7 +175,9 @@ impl Adapter {
             }
             succession.stop_working();
         };
-        if opcode == Opcode::Open {
+        if opcode == Opcode::Setlkw {
+            succession.end_wait(unique);
+        } else if opcode == Opcode::Open {
             allmend_env::failpoint("fuse.open.recorded").await;
         }
         (answer, Some(admitted))
@@ -366,6 +372,15 @@ impl Adapter {
             record.set_told(&told);
             if kind == Kind::Fill && answer.is_ok() {
                 record.set_pages(Some(&told));
+            }
+            // Pages go before the lock does, and a change that is answered has dropped those that it touched.
+            if matches!(kind, Kind::Fill | Kind::Change | Kind::Sync)
+                && answer.is_ok()
+                && !inode.file.id.is_directory()
+                && let Some(version) = self.fs.durable_version(inode.file.id)
+            {
+                let date = |it: &Inode| _ = it.record.inspect(|record| record.date_pages(version));
+                if kind == Kind::Fill { date(inode) } else { inode.file.for_each_inode(date) }
             }
         }
         succession.note_dropped_writes(&self.fs);

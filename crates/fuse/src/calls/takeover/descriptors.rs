@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use allmend_env::{Instant, now};
-use allmend_fs::{FileId, READ, WRITE};
+use allmend_fs::{EXECUTE, FileId, READ, WRITE};
 use zerocopy::FromBytes;
 
 use super::admission::Kind;
@@ -28,7 +28,7 @@ const REQUEST: usize = 4;
 const LOSSES: usize = 5;
 /// Who last took a lock through it.
 const LOCKER: usize = 6;
-/// The file's `mtime` when it was opened.
+/// The file's `mtime` when it was opened or handed over. Older releases tell by that whether a program has been written to.
 const MODIFIED: usize = 7;
 
 /// The words of its annex: when [`OPENER`] and [`LOCKER`] called, or an earlier time.
@@ -47,6 +47,8 @@ const HAS_LOST_WRITE: u64 = 1 << 35;
 const IS_SOUND: u64 = 1 << 40;
 /// Its next `WRITE` is the first of a call.
 const IS_BETWEEN_CALLS: u64 = 1 << 41;
+/// A program runs through it, and its version is in the annex of programs.
+const HAS_VERSION: u64 = 1 << 48;
 /// These two are its [`RingRecord`].
 const MAY_BE_CONTINUED: u64 = 1 << 56;
 const IS_POSITION_IN_DOUBT: u64 = 1 << 57;
@@ -81,11 +83,6 @@ impl Descriptor {
 
     pub fn losses_seen(self) -> u32 {
         self.0.get(LOSSES) as u32
-    }
-
-    /// Whether the file had this `mtime` when it was last seen.
-    pub fn has_modified(self, attr: &Attr) -> bool {
-        self.0.get(MODIFIED) == modified(attr)
     }
 
     pub fn set_modified(self, attr: &Attr) {
@@ -161,6 +158,22 @@ impl Succession {
     pub(super) fn times_of(&self, descriptor: Descriptor) -> [Instant; 2] {
         let annex = self.tables.handles_annex.beside(&self.tables.handles, descriptor.0);
         [OPENED_AT, LOCKED_AT].map(|word| Instant::from_nanos(annex.map_or(0, |it| it.get(word))))
+    }
+
+    /// Notes the `version` of the program that runs through `descriptor`.
+    pub(super) fn note_version(&self, Descriptor(record): Descriptor, version: u64) {
+        if let Some(annex) = self.tables.programs_annex.beside(&self.tables.handles, record) {
+            annex.set(0, version);
+            record.set(FLAGS, record.get(FLAGS) | HAS_VERSION);
+        }
+    }
+
+    /// Whether a file with these attributes and this `version` is still the program that was started through `descriptor`.
+    pub(super) fn is_same_program(&self, descriptor: Descriptor, attr: &Attr, version: u64) -> bool {
+        match self.tables.programs_annex.beside(&self.tables.handles, descriptor.0) {
+            Some(annex) if descriptor.has(HAS_VERSION) => annex.get(0) == version,
+            _ => descriptor.0.get(MODIFIED) == modified(attr),
+        }
     }
 
     fn note_time(&self, record: Record, word: usize) {
@@ -340,6 +353,9 @@ impl Adapter {
             [opened, inode.id.0, flags, opener, unique, losses, opener, modified(&inode.attributes.told())];
         let record = succession.tables.handles.add(&words);
         succession.note_time(record, OPENED_AT);
+        if let Some(program) = self.handle(opened).ok().filter(|it| rights_for(it.flags) == EXECUTE) {
+            succession.note_version(Descriptor(record), program.handle.version_at_open());
+        }
         succession.descriptors.borrow_mut().insert(opened, Descriptor(record));
         if self.can_store(Descriptor(record)) {
             succession.watch_for_stores(Descriptor(record));

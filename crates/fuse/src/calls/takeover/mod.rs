@@ -37,6 +37,7 @@ mod resuming;
 mod risks;
 mod second_tries;
 mod verdict;
+mod waits;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -94,6 +95,7 @@ pub struct Succession {
     /// The last node that has served, and then those that have tried to succeed it.
     predecessors: Vec<allmend_format::NodeId>,
     patience: patience::Patience,
+    waits: waits::Waits,
     descriptors: RefCell<FxHashMap<u64, Descriptor>>,
     /// The handles of those that are recorded as having locks, by file.
     lockers: RefCell<BTreeSet<(allmend_fs::FileId, u64)>>,
@@ -132,6 +134,7 @@ impl Adapter {
             ends: Default::default(),
             locks: locks::LockRecords::new(tables.clone()),
             predecessors: locks::holders(&tables),
+            waits: waits::Waits::inherit(&tables),
             tables,
             jobs,
             precautions,

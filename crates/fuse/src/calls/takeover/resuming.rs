@@ -14,7 +14,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Instant, failpoint, pause_for, sleep, sleep_until, spawn};
-use allmend_fs::{EXECUTE, Error};
+use allmend_fs::Error;
 use futures::{StreamExt, stream};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -88,6 +88,7 @@ impl Adapter {
         let unanswered = FxHashSet::from_iter(unanswered.iter().map(|unique| unique & !RESENT));
         succession.inherit_renames();
         succession.inherit_marks(&unanswered);
+        succession.prune_waits(&unanswered);
         let mut open = FxHashMap::<NodeId, Vec<Descriptor>>::default();
         let recorded = Vec::from_iter(succession.descriptors.borrow().values().copied());
         for descriptor in recorded {
@@ -193,7 +194,7 @@ impl Adapter {
                 () if may_be_dirty => Ok(Some(LOST_STORES)),
                 () if tainted.contains(id) => Ok(Some("may have loaded a write that was not durable")),
                 () => match self.reopen(&inode, descriptors).await {
-                    Ok(attr) if pages.zip(attr).is_some_and(|(pages, attr)| !pages.pages_match(&attr)) => {
+                    Ok(Some((attr, version))) if pages.is_some_and(|it| !it.pages_match(&attr, version)) => {
                         let were_true = went_in_time(*id).await || self.drop_while_retained(&inode).await;
                         Ok((!were_true).then_some(STALE))
                     }
@@ -260,12 +261,12 @@ impl Adapter {
         self.succession.get().is_some_and(|it| it.inode_of(number).is_some())
     }
 
-    /// Gives `inode` its `descriptors` back. Returns the file's attributes, unless it is a directory.
+    /// Gives `inode` its `descriptors` back. Returns the file's attributes and the version of its contents, unless it is a directory.
     async fn reopen(
         &self,
         inode: &Rc<Inode>,
         descriptors: &[Descriptor],
-    ) -> Result<Option<crate::protocol::abi::Attr>, Error> {
+    ) -> Result<Option<(crate::protocol::abi::Attr, u64)>, Error> {
         let mut last = None;
         for descriptor in descriptors {
             let (number, flags) = (descriptor.handle(), descriptor.flags());
@@ -282,10 +283,6 @@ impl Adapter {
                 (rights_for(flags), (descriptor.losses_seen(), descriptor.inherited_losses()));
             let (handle, attr) =
                 self.fs.reopen(inode.file.id, rights, losses, descriptor.is_unnamed()).await?;
-            // Nothing has kept other nodes from writing to a program that was running here.
-            if rights == EXECUTE && !descriptor.has_modified(&to_wire(&attr)) {
-                return Err(Error::Stale);
-            }
             // Before the inode counts as open, since news may then raise its size.
             self.succession().ends.compare(inode, *descriptor, attr.size);
             let mapper = self.mapper_for(inode, flags).await;
@@ -294,8 +291,12 @@ impl Adapter {
             open.may_be_in_a_call.set(descriptor.may_be_in_a_call());
             open.written_ahead.set(super::ahead::WrittenAhead::through(inode.id, &self.succession().tables));
             open.ring.inherit(descriptor.ring_use());
+            if let Err(error) = self.readmit(inode, *descriptor, &to_wire(&attr)).await {
+                self.handles.close(number);
+                return Err(error);
+            }
             self.cache.consider_tail(inode, to_wire(&attr).mtime);
-            last = Some(to_wire(&attr));
+            last = Some((to_wire(&attr), open.handle.version_at_open()));
         }
         if inode.file.is_mapped() {
             self.pins.inherit(&inode.file);
@@ -335,10 +336,6 @@ impl Adapter {
 
     async fn renew_attributes(&self, inode: &Rc<Inode>) {
         let Ok(attr) = self.fs.getattr(inode.file.id).await else { return };
-        if inode.writers.get() > 0 && attr.permissions & 0o111 != 0 {
-            // Whoever takes this lock to run the program then learns that it has a writer here.
-            _ = self.fs.getattr_locked(inode.file.id, true).await;
-        }
         self.cache.raise_unless_current(&inode.file, attr.size).await;
         if inode.writers.get() > 0 {
             self.cache.lower_for_appends(inode, attr.size).await;
