@@ -152,6 +152,8 @@ fn a_pause_kills_no_reader_for_its_own_change_nor_for_one_that_leaves_the_conten
             "name = '{name}'; fd = os.open(name, os.O_RDONLY); os.read(fd, 9); {change}; pause(); say(os.pread(fd, 3, 0))"
         ))
     });
+    // So the overwrite outlasts the retention, which would vouch for all pages.
+    wait_until("the pins", || rig.node(0).counter("/fuse/tails") == CHANGES.len() as u64);
     let watchdog = allmend_rig::child_of(node_of(&rig.node(0))).unwrap();
     kill_process(watchdog, Signal::STOP).unwrap();
     rig.replace_node(Fault::Pause, || {
