@@ -8,6 +8,8 @@
 
 **Fix** (`iscsi/src/connection.rs`). A backlog that TCP keeps acknowledging is a sign of life. The kernel of a hung controller acknowledges too, but leaves no backlog, or one that stands. And each silence that a command has met doubles the patience for it, up to the 5 s of a sole path.
 
+With that, the tester's script saved all 24 files in 20 s, and gave up one path. Without it, none was saved after 68 s, and 1,397 were given up. That is one run each.
+
 **Cost.** A command that meets a second hung controller waits 2 s there, not 1 s.
 
 **Test.** `a_write_gets_through_a_link_so_full_that_each_path_is_first_taken_for_silent` in `tools/disk/tests/failover.rs` covers the doubling. The simulator has no backlog in TCP, so only the tester's script has covered that part.

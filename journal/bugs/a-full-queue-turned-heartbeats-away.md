@@ -8,6 +8,8 @@
 
 **Fix** (`iscsi/src/session.rs`). A heartbeat, and any urgent command but a plain write, is repeated after 1 ms, for 2 s. Commits are left out, since they are the load.
 
+With four writers, four idle nodes and a queue of 8, the reviewer's script showed 18 suspicions in 15 s before, and none after. That is one run each.
+
 **Cost.** In the first 2 s of an outage that answers BUSY, each such command is sent up to 1,000 times a second. It is a better chance and no guarantee: only the array could keep a place free.
 
 **Test.** The stand-in's `queue_depth`, in `a_queue_that_others_keep_full_costs_no_idle_node_its_lease` (`crates/cluster/tests/simulated/slowness.rs`).
