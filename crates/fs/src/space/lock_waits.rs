@@ -81,6 +81,11 @@ impl LockWaits {
         }
     }
 
+    /// The files for which a task is out for this `prize`.
+    pub(super) fn awaited(&self, prize: Prize) -> Vec<FileId> {
+        self.waits.borrow().keys().filter(|(_, awaited)| *awaited == prize).map(|(file, _)| *file).collect()
+    }
+
     /// Returns once the waits that are under way now have ended.
     pub(super) async fn outlast_current(&self) {
         let current: Vec<_> = self.waits.borrow().clone().into_iter().collect();

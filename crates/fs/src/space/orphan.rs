@@ -258,10 +258,14 @@ impl Allocator {
         let Swept { mut left, away, .. } =
             Interrupt::default().scope(self.sweep(RETRY_MAX, usize::MAX)).await;
         if busy != Busy::Skip {
+            // An earlier sweep's tasks count too. If all locks are away, those have every orphan that this one has not seen.
+            let away = FxHashSet::from_iter(away.into_iter().chain(self.lock_waits.awaited(Prize::Orphan)));
             self.lock_waits.outlast_current().await;
             // A task gives up on a silent node's lock, but that will come.
             if !is_stalled(&self.cluster.view()) {
                 left.extend(away.into_iter().filter(|file| self.ledger.borrow().lists(*file)));
+                left.sort_unstable();
+                left.dedup();
             }
         }
         self.orphans.left.set(left.len());
