@@ -34,6 +34,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [view](decisions/view.md): 1,024 members behind a compare-and-write of one sector.
 - [peer-connections](decisions/peer-connections.md): numbered messages, so that no connection need be refused.
 - [redo-journal](decisions/redo-journal.md): group commit, release records, and a replay in one pass.
+- [Doing without LIO's lock](decisions/taking-turns-on-lio.md)
 
 ### Locks
 
@@ -96,6 +97,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [flags-and-overlays](decisions/flags-and-overlays.md): flags as part of the permissions, and two causes of `ESTALE` in an overlay.
 - [busiest-jobs](decisions/busiest-jobs.md): counting by process, only while somebody watches.
 - [salvage](decisions/salvage.md): what is kept of a journal that has lost a commit, and why the volume is walked first.
+- [An overwrite that a successor may have to finish gets new blocks](decisions/overwrites-out-of-place.md)
 
 ### The kernel and the disk
 
@@ -123,6 +125,8 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [disk-fence](decisions/disk-fence.md): a gate for each initiator makes the stand-in disk's fence true.
 - [who-may-log-in](decisions/who-may-log-in.md): the disk of `allmend up` asks the kernel which user is calling.
 - [disk-speed](decisions/disk-speed.md): a thread for each connection, and striped files.
+- [Modules for Ganesha and Samba](decisions/gateway-modules.md)
+- [The last rows: which prices were paid](decisions/the-last-rows.md)
 
 ### The code, its tests and its benchmarks
 
@@ -195,6 +199,11 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [outside-judges](checks/outside-judges.md): what other people's tests found, and which alarms were not ours.
 - [baseline](checks/baseline.md): the commit that gains are measured against, and why it is not untuned.
 - [hunting-for-chance-in-the-guests](checks/hunting-for-chance-in-the-guests.md): what varies under a clock of instructions, and how to force it.
+- [A record of requests at `0ffce882`](checks/a-record-of-requests-at-0ffce882.md)
+- [The fixes of takeovers, at badc745c](checks/a-tester-on-the-fixes-of-takeovers.md)
+- [Cached reads, mappings and programs at `0ffce882`](checks/cached-reads-and-programs-at-0ffce882.md)
+- [Upgrades and the operator's tools at `0ffce882`](checks/upgrades-and-tools-at-0ffce882.md)
+- [Where the time goes, on one LUN](checks/where-the-time-goes-on-one-lun.md)
 
 ## Bugs
 
@@ -205,6 +214,13 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 [The known issues](../docs/known-issues.md), [the rare bugs](../tests/known-bugs/rare.md) or the entry itself says what is left of each.
 
+- [What was unreadable was taken for corrupt](bugs/unreadable-was-taken-for-corrupt.md)
+- [Two nodes took one slot on LIO](bugs/two-nodes-took-one-slot-on-lio.md)
+- [Many mappers keep a dead node's pages for longer than it has stated](bugs/many-mappers-outlast-a-dead-nodes-lease.md)
+- [Half a login stopped every fence on LIO](bugs/half-a-login-stopped-every-fence.md)
+- [A long read sees half of a write](bugs/a-long-read-sees-half-a-write.md)
+- [A write that succeeded was seen torn](bugs/a-finished-write-was-seen-torn.md)
+- [A create never returned after a takeover](bugs/a-create-spun-after-a-takeover.md)
 - [The turn of renames jammed](bugs/the-turn-of-renames-jammed.md)
 - [A crash left synced blocks without checksums](bugs/a-crash-left-synced-blocks-without-sums.md)
 - [A lost write showed another user's bytes](bugs/a-lost-write-showed-anothers-bytes.md)
@@ -307,6 +323,43 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 ### Fixed
 
+- [The trash used up the quotas](bugs/the-trash-used-up-the-quotas.md)
+- [The sweep waited for the room that only it could make](bugs/the-sweep-waited-for-its-own-room.md)
+- [The Debian package lacked its trigger](bugs/the-package-lacked-its-trigger.md)
+- [The manual's restore of a damaged file did nothing](bugs/the-manuals-restore-did-nothing.md)
+- [Bytes that `sendfile` had sent turned into zeros](bugs/sent-bytes-turned-into-zeros.md)
+- [Over SMB, every file dated from 1970](bugs/samba-showed-wrong-times.md)
+- [The node knew only the mount that it had made](bugs/mounts-of-containers-were-not-found.md)
+- [Everybody waited for a whole sweep](bugs/everybody-waited-for-a-whole-sweep.md)
+- [Deep trees broke the operator's tools](bugs/deep-trees-broke-the-operators-tools.md)
+- [An upgrade forgot some of the jobs that the old node had barred](bugs/an-upgrade-forgot-barred-jobs.md)
+- [An estimate emptied the trash](bugs/an-estimate-emptied-the-trash.md)
+- [A waiter for a lock lost its place at a takeover](bugs/a-waiter-lost-its-place-at-a-takeover.md)
+- [A node's slow exit passed for a crash](bugs/a-slow-exit-passed-for-a-crash.md)
+- [A running program got another build's bytes](bugs/a-running-program-got-another-builds-bytes.md)
+- [The rename of a directory said `ESTALE` at a takeover](bugs/a-resumed-rename-was-sent-back.md)
+- [A rename that met a takeover waited for its own lock](bugs/a-resumed-rename-waited-for-its-own-lock.md)
+- [A file that was being replaced was absent on a gateway](bugs/a-replaced-file-was-absent-on-a-gateway.md)
+- [A repair left an inner quota outside the trash and the quota around it](bugs/a-repair-left-an-inner-quota-outside.md)
+- [A repair hid the trash](bugs/a-repair-hid-the-trash.md)
+- [A repair filled the ledgers, and the first create hung](bugs/a-repair-filled-the-ledgers.md)
+- [A reload freed files that were only held](bugs/a-reload-freed-files-that-were-only-held.md)
+- [A reload failed the reads of a growing log](bugs/a-reload-failed-reads-of-a-growing-log.md)
+- [A pause killed a job for its own change of a file](bugs/a-pause-killed-a-job-for-its-own-change.md)
+- [A node that got no group of fanotify served without its read gate](bugs/a-node-served-without-its-read-gate.md)
+- [A mount with `--rejoin` did not outlive troubles that pass](bugs/a-mount-did-not-outlive-what-passes.md)
+- [A change that had landed was made again, or judged again](bugs/a-landed-change-was-judged-again.md)
+- [A job wrote into a program that had been started during a takeover](bugs/a-job-wrote-into-a-program-started-during-a-takeover.md)
+- [A full queue turned heartbeats away](bugs/a-full-queue-turned-heartbeats-away.md)
+- [With two controllers, a full link saved nothing](bugs/a-full-link-saved-nothing.md)
+- [A full ledger never saw its spared files](bugs/a-full-ledger-never-saw-its-spared-files.md)
+- [A file had two NFS handles](bugs/a-file-had-two-nfs-handles.md)
+- [A look into `/proc` that failed passed for an answer](bugs/a-failed-look-passed-for-an-answer.md)
+- [A disabled portal hid a missing secret](bugs/a-disabled-portal-hid-a-missing-secret.md)
+- [A list that was cut short proved a fence](bugs/a-cut-list-proved-a-fence.md)
+- [A kill undid changes of names that had been confirmed](bugs/a-confirmation-left-out-names.md)
+- [A command returned before its setting held](bugs/a-command-returned-before-its-setting-held.md)
+- [A call on a moved directory's descriptor said `ESTALE`](bugs/a-call-by-descriptor-was-sent-back.md)
 - [A wrong clock showed private files](bugs/a-wrong-clock-showed-private-files.md)
 - [A mapping passed its quota without bound](bugs/a-mapping-passed-its-quota.md)
 - [A wrong clock restores an older version](bugs/a-wrong-clock-restores-an-older-version.md)
