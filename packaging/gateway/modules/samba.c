@@ -68,13 +68,25 @@ static bool leads_to(int dir, const char *name, const struct stat *file)
     return fstatat(dir, name, &found, AT_EMPTY_PATH) == 0 && is_same(&found, file);
 }
 
+// Whether `dir` is the directory `top`, or lies below it.
+static bool is_within(int dir, const struct stat *top)
+{
+    if (leads_to(dir, "", top))
+        return true;
+    struct stat above;
+    int parent = openat(dir, "..", O_PATH | O_CLOEXEC);
+    bool is = parent >= 0 && fstat(parent, &above) == 0 && !leads_to(dir, "", &above) && is_within(parent, top);
+    close_quietly(parent);
+    return is;
+}
+
 // Whether the name goes along with the client's `file`: it is that of its resource fork, or a hidden one within it.
 static bool accompanies(const struct change *change, const struct stat *file)
 {
     bool is_fork = strncmp(change->name, "._", 2) == 0;
     if (is_fork && (current.is_done || is_stream(file) || leads_to(change->dir, change->name + 2, file)))
         return true;
-    return S_ISDIR(file->st_mode) && leads_to(change->dir, "", file);
+    return S_ISDIR(file->st_mode) && is_within(change->dir, file);
 }
 
 // Makes the change if the name stands for the file of `fd`, and fails with EBUSY if not.

@@ -15,6 +15,7 @@ use allmend_format::trash::{Policy, Record, Stamp};
 use allmend_locks::Mode;
 use futures::{StreamExt, stream};
 
+use crate::certainty::Partial;
 use crate::inode::txn::{Edit, Fate};
 use crate::quota::QuotaTable;
 use crate::space::Reservation;
@@ -73,7 +74,9 @@ impl Fs {
             }
             interrupt::between_steps().await?;
             let _turn = self.background_turn().ok_or(Error::Stopped)?;
-            if !Interrupt::default().scope(self.expire(records)).await? {
+            let expired = Interrupt::default().scope(self.expire(records)).await?;
+            if !expired.found {
+                expired.whole()?;
                 env::sleep(PAUSE).await;
             }
         }
@@ -97,7 +100,7 @@ impl Fs {
         let (is_first, bins) = (self.is_first_member(), self.tended_bins().await?);
         let (table, mut has_expired) = (self.read_quotas().await?, false);
         for bin in bins {
-            has_expired |= self.expire(self.due_records(bin, &table).await?).await?;
+            has_expired |= self.expire(self.due_records(bin, &table).await?).await?.found;
         }
         let is_in_use = table.policies().next().is_some();
         Ok(self.make_room_unasked(is_first && is_in_use).await? || has_expired)
@@ -124,16 +127,29 @@ impl Fs {
         Ok(records)
     }
 
-    /// A batch of the records of one tree in one bin, from the `first` on.
+    /// Whether the disk has failed the file of `record`. Such a record stays, and must be in no other's way.
+    pub(super) fn is_stuck(&self, record: &Record) -> bool {
+        self.was_unreadable(record.removal.file.block())
+    }
+
+    /// A batch of the records of one tree in one bin, from the `first` on. Those that are stuck come on top.
     pub(super) async fn batch_from(&self, first: &Record) -> Result<Vec<Record>> {
-        match self.records(first.bin, first.key..=Stamp::last_key_beside(first.key), BATCH_RECORDS).await {
-            Err(error) if error.is_damage() => Ok(vec![first.clone()]),
-            batch => batch,
+        let (keys, mut count) = (first.key..=Stamp::last_key_beside(first.key), BATCH_RECORDS);
+        loop {
+            let batch = match self.records(first.bin, keys.clone(), count).await {
+                Err(error) if error.is_damage() => return Ok(vec![first.clone()]),
+                batch => batch?,
+            };
+            let wanted = BATCH_RECORDS + batch.iter().filter(|it| self.is_stuck(it)).count();
+            if batch.len() < count || wanted <= count {
+                return Ok(batch);
+            }
+            count = wanted;
         }
     }
 
-    /// Expires those of `records` that it can, and frees their files. False if that was none.
-    pub(super) async fn expire(&self, records: Vec<Record>) -> Result<bool> {
+    /// Expires those of `records` that it can, and frees their files. False if that was none. Damage leaves a gap.
+    pub(super) async fn expire(&self, records: Vec<Record>) -> Result<Partial<bool>> {
         let (pace, listed) = (Pace::default(), RefCell::default());
         let expire = async |record: Record| {
             pace.step().await;
@@ -142,22 +158,25 @@ impl Fs {
                 self.sweep_due().await;
                 outcome = self.expire_record(&record, &listed).await;
             }
-            match outcome {
-                Err(error) if error.is_damage() || matches!(error, Error::Crowded(_)) => Ok(false),
-                outcome => outcome,
-            }
+            if let Err(Error::Crowded(_)) = outcome { Ok(false) } else { outcome }
         };
         // No call's future may be dropped half way, so a failure waits for the others.
         let outcomes: Vec<_> = stream::iter(records).map(expire).buffer_unordered(WIDTH).collect().await;
-        let has_expired = outcomes.into_iter().collect::<Result<Vec<_>>>()?.contains(&true);
-        if has_expired {
+        let mut expired = Partial::<bool>::default();
+        for outcome in outcomes {
+            match outcome {
+                Err(error) if error.is_damage() => expired.gap = Some(error),
+                outcome => expired.found |= outcome?,
+            }
+        }
+        if expired.found {
             self.sweep_due().await;
         }
         // Until then their space would be missed, and more would give way for it.
         for file in listed.take() {
             self.outlast_freeing(file).await;
         }
-        Ok(has_expired)
+        Ok(expired)
     }
 
     /// False if the record stays, because its file is not to be had. A file that is now to be freed is added to `listed`.

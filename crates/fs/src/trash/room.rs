@@ -6,13 +6,11 @@
 use std::time::Duration;
 
 use allmend_env as env;
-use allmend_format::FileId;
 use allmend_format::trash::{Record, Stamp};
 use allmend_locks::Mode;
 use futures::future::join_all;
 
 use super::expiry::{BATCH_RECORDS, LOOK_EVERY, PAUSE};
-use crate::certainty::Partial;
 use crate::space::is_stalled;
 use crate::{Error, Fs, Interrupt, Lock, Result, TRASH_FULL_PERCENT, Usage};
 
@@ -51,7 +49,7 @@ impl Fs {
         Interrupt::default().scope(give).await
     }
 
-    /// Whether calls lack space although the trash is empty, so that whatever it took in would have to go at once.
+    /// Whether calls lack space although the trash has nothing to give, so that whatever it took in would have to go at once.
     pub(crate) fn has_no_room_for_trash(&self) -> bool {
         self.is_out_of_space()
             && self.trash.found_empty_at.get().is_some_and(|at| at.elapsed() < 2 * LOOK_EVERY)
@@ -116,32 +114,40 @@ impl Fs {
             .map_or(0, |(blocks, _)| blocks)
     }
 
-    /// Reads the first records of all bins, and remembers if there are none.
-    async fn look_whether_empty(&self) -> Result<Partial<Vec<Record>>> {
-        let firsts = self.all_first_records().await?;
-        self.trash.found_empty_at.set((firsts.found.is_empty() && firsts.gap.is_none()).then(env::now));
+    /// Reads the first records of all bins, and remembers if there is none that could give way. What the disk cannot read
+    /// gives no space, and loses nothing by it.
+    async fn look_whether_empty(&self) -> Result<Vec<Record>> {
+        let firsts = self.all_first_records().await?.found;
+        let are_stuck = |records: &[Record]| records.iter().all(|it| self.is_stuck(it));
+        let is_empty = are_stuck(&firsts) && are_stuck(&self.batches_from(&firsts).await?.concat());
+        self.trash.found_empty_at.set(is_empty.then(env::now));
         Ok(firsts)
+    }
+
+    async fn batches_from(&self, firsts: &[Record]) -> Result<Vec<Vec<Record>>> {
+        join_all(firsts.iter().map(|first| self.batch_from(first))).await.into_iter().collect()
     }
 
     /// Expires one batch of the volume's oldest records, or as few as hold so many `blocks`. Says how many they held,
     /// which is zero only if none has expired. `None` if another node is in the way, or others must be tried.
     async fn expire_oldest(&self, blocks: u64) -> Result<Option<u64>> {
-        let firsts = self.look_whether_empty().await?;
-        let read = join_all(firsts.found.iter().map(|first| self.batch_from(first))).await;
-        let runs = read.into_iter().collect::<Result<Vec<_>>>()?;
+        let runs = self.batches_from(&self.look_whether_empty().await?).await?;
         if runs.is_empty() {
-            return firsts.whole().map(|_| Some(0));
+            return Ok(Some(0));
         }
         let Some(_turn) = self.locks.try_lock(Lock::Trash.key(), Mode::Exclusive).await? else {
             return Ok(None);
         };
         // Past the end of a run that was cut short, older records than those read may be missing.
         let stamp = |record: &Record| Stamp::in_key(record.key);
-        let horizon =
-            runs.iter().filter_map(|run| run.get(BATCH_RECORDS - 1)).map(stamp).min().unwrap_or(Stamp::MAX);
+        let horizon = runs
+            .iter()
+            .filter_map(|run| run.iter().filter(|it| !self.is_stuck(it)).nth(BATCH_RECORDS - 1))
+            .map(stamp)
+            .min()
+            .unwrap_or(Stamp::MAX);
         let (mut records, mut wanted) = (runs.concat(), blocks);
-        let is_unreadable = |file: FileId| self.was_unreadable(file.block());
-        records.sort_by_key(|record| (is_unreadable(record.removal.file), stamp(record)));
+        records.sort_by_key(|record| (self.is_stuck(record), stamp(record)));
         records.retain(|record| {
             let is_wanted = wanted > 0 && stamp(record) <= horizon;
             wanted = wanted.saturating_sub(record.removal.blocks);
@@ -151,12 +157,11 @@ impl Fs {
         self.warn_of_early_expiry();
         let view = self.cluster.view();
         let held = records.iter().fold(0u64, |sum, it| sum.saturating_add(it.removal.blocks));
-        let untried =
-            Vec::from_iter(records.iter().map(|it| it.removal.file).filter(|it| !is_unreadable(*it)));
-        let has_expired = self.expire(records).await?;
+        let untried = Vec::from_iter(records.iter().filter(|it| !self.is_stuck(it)).cloned());
+        let has_expired = self.expire(records).await?.found;
         let was_held_up = is_stalled(&view)
             || view.number != self.cluster.view().number
-            || untried.into_iter().any(is_unreadable);
+            || untried.iter().any(|it| self.is_stuck(it));
         Ok((has_expired || !was_held_up).then_some(if has_expired { held.max(1) } else { 0 }))
     }
 

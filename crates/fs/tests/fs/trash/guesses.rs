@@ -156,21 +156,76 @@ fn a_file_that_cannot_be_read_keeps_no_other_from_giving_way() {
 }
 
 #[test]
-fn a_trash_that_cannot_be_read_is_not_taken_for_empty() {
+fn nor_do_more_such_files_than_a_batch_holds() {
     on_volume(256 * MIB, async |rig| {
         let node = rig.mount().await;
-        let (top, _) = remove_shot(&node).await;
-        node.run(async move |fs| fs.set_quota(top, crate::quotas::bytes(MIB)).await.unwrap()).await;
-        rig.unmount(&node).await;
-        rig.refuse_reads([bin(rig, &rig.superblock().await)]);
-        let node = rig.mount().await;
-        let renew = node.run(async move |fs| {
-            fs.disable_trash(top).await.unwrap();
-            fs.enable_trash(top, PolicyChange::default()).await
+        let remove = node.run(async |fs| {
+            let (top, mut files) = (show(fs, WEEK).await, Vec::new());
+            for size in [100; 300].into_iter().chain([150 << 20]) {
+                files.push(put(fs, top, "frame", &vec![1; size]).await.unwrap());
+                fs.unlink(top, b"frame").await.unwrap();
+            }
+            sleep(SWEPT).await;
+            files
         });
-        assert!(renew.await.is_err(), "what disabling has deleted would come back");
+        let files = remove.await;
+        rig.unmount(&node).await;
+        rig.refuse_reads(files[..300].iter().map(|it| it.block()));
+        let node = rig.mount().await;
+        node.run(async |fs| put(fs, fs.root(), "new", &vec![1; 150 << 20]).await.unwrap()).await;
         rig.refuse_reads([]);
     });
+}
+
+#[test]
+fn a_full_volume_can_be_emptied_beside_a_trash_that_cannot_be_read() {
+    for hides_bin in [true, false] {
+        on_volume(256 * MIB, async |rig| {
+            let (first, second) = (rig.mount().await, rig.mount().await);
+            let (top, shot) = remove_shot(&second).await;
+            rig.unmount(&second).await;
+            rig.unmount(&first).await;
+            rig.refuse_reads([if hides_bin { bin(rig, &rig.superblock().await) } else { shot.block() }]);
+            let node = rig.mount().await;
+            let empty = node.run(async move |fs| {
+                put(fs, top, "cache", &vec![1; 150 << 20]).await.unwrap();
+                let mut names = (0..).map(|index| format!("filler{index}"));
+                for size in [8 << 20, 256 << 10, 8 << 10, 0] {
+                    let refusal = loop {
+                        if let Err(error) = put(fs, fs.root(), &names.next().unwrap(), &vec![1; size]).await {
+                            break error;
+                        }
+                    };
+                    assert!(matches!(refusal, Error::NoSpace), "{refusal}");
+                }
+                fs.unlink(top, b"cache").await.unwrap();
+                put(fs, fs.root(), "new", &vec![1; 100 << 20]).await.unwrap();
+            });
+            empty.await;
+            rig.refuse_reads([]);
+            assert_shot_is_kept(&node).await;
+        });
+    }
+}
+
+#[test]
+fn a_trash_that_cannot_be_read_is_not_taken_for_empty() {
+    for hides_bin in [true, false] {
+        on_volume(256 * MIB, async |rig| {
+            let node = rig.mount().await;
+            let (top, shot) = remove_shot(&node).await;
+            node.run(async move |fs| fs.set_quota(top, crate::quotas::bytes(MIB)).await.unwrap()).await;
+            rig.unmount(&node).await;
+            rig.refuse_reads([if hides_bin { bin(rig, &rig.superblock().await) } else { shot.block() }]);
+            let node = rig.mount().await;
+            let renew = node.run(async move |fs| {
+                fs.disable_trash(top).await.unwrap();
+                fs.enable_trash(top, PolicyChange::default()).await
+            });
+            assert!(renew.await.is_err(), "what disabling has deleted would come back");
+            rig.refuse_reads([]);
+        });
+    }
 }
 
 #[test]
