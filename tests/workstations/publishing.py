@@ -140,6 +140,15 @@ def takes_forks_along():
     assert not os.listdir(node)
 
 
+def takes_vetoed_folders_along():
+    (node / "shot/.AppleDouble").mkdir(parents=True)
+    put(**{"shot/.DS_Store": "view", "shot/.AppleDouble/.Parent": "fork"})
+    subprocess.run(["chmod", "-R", "a+rwX", node], check=True)
+    client = SmbRequests()
+    client.delete(client.begin("shot")[0])
+    assert not os.listdir(node)
+
+
 def held(change):
     """The test holds the client's call within the node, and meanwhile changes `shot` or replaces the node."""
     (node / "shot").mkdir()

@@ -54,6 +54,15 @@ fn a_resource_fork_is_renamed_and_deleted_with_its_file() {
     expect(samba_for_macs, "takes_forks_along");
 }
 
+#[test]
+fn a_folder_is_deleted_with_all_that_is_vetoed_in_it() {
+    let vetoes = "[farm]\nveto files = /.DS_Store/.AppleDouble/\ndelete veto files = yes\n";
+    let rig = rig();
+    let gateway = Gateway::samba_with(&rig, 0, &[("[farm]\n", vetoes)]);
+    rig.run_command(script_command(&rig, &gateway, "publishing.py", "takes_vetoed_folders_along"))
+        .expect_success();
+}
+
 /// Holds the client's `call`, `remove` or `rename`, in the node. Returns what the client is told, and what `shot` has then.
 fn race(call: &str, meanwhile: impl FnOnce(&Rig)) -> String {
     let (rig, failpoint) = (rig(), format!("fuse.{call}.begin"));
