@@ -9,6 +9,6 @@ With 35 to 65 members they outnumber the witnesses that it has heard, so in that
 
 **Fix.** Those calls count as missed only after the time of a suspicion. A reviewer (a model) proposed it.
 
-**Cost.** None that was seen. A report is final 2 s after the survey opens, and these calls are due after 1.5 s at the latest.
+**Cost.** None that was seen.
 
 **Test.** `surveys::one_cut_link_makes_no_bystander_a_suspect` in `crates/cluster/tests/simulated`. Without the fix it failed in both seeds that were run.
