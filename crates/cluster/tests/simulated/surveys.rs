@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use allmend_cluster::Timing;
+use allmend_cluster::{Standing, Timing};
 use allmend_env::sim::{self, Host};
 use allmend_env::{random, sleep};
 
@@ -247,5 +247,31 @@ fn a_short_pause_behind_a_firewall_that_rejects_costs_no_mount() {
         sim::mend_all();
         sleep(ms(10_000)).await;
         assert_eq!(farm.members().len(), 4);
+    });
+}
+
+/// With so many members, those that a node calls late outnumber those that it has heard.
+#[test]
+fn one_cut_link_makes_no_bystander_a_suspect() {
+    simulate(4, async || {
+        let nodes = pick(&[40, 60]);
+        let farm = Farm::format(64).await;
+        farm.rejoins.set(pick(&[false, true]));
+        farm.chatter.set(None);
+        farm.mount_all(0..nodes).await;
+        sleep(ms(10_000)).await;
+        let (ends, before) = ([farm.node(0), farm.node(1)], farm.node(0).view().number);
+        sim::cut(farm.host(0), farm.host(1));
+        sim::cut(farm.host(1), farm.host(0));
+        let (caller, called) = (ends[0].clone(), ends[1].me());
+        farm.host(0).spawn(async move { caller.suspect(called) });
+        let took = until("one has gone", || farm.members().len() < nodes).await;
+        farm.settle().await;
+        for member in farm.views.borrow().range(before..).flat_map(|(_, members)| members) {
+            let is_an_end = ends.iter().any(|end| end.me() == member.node);
+            assert!(is_an_end || member.standing == Standing::Active, "node {} was a suspect", member.node);
+        }
+        assert_eq!(farm.members().len(), nodes - 1);
+        assert!(took < ms(5000), "it took {took:?}");
     });
 }

@@ -117,7 +117,9 @@ impl<'a> Reporter<'a> {
                     self.last_answer = me.clock.now();
                 }
                 // The survey goes on, so somebody lacks an answer. It may be this node's, and then its other links are in question too.
-                HASTY_TURNS if is_small(&roster) => self.call(candidates(&roster), Duration::ZERO),
+                HASTY_TURNS if is_small(&roster) => {
+                    self.call(candidates(&roster), me.clock.now() + me.timing.suspect_after);
+                }
                 _ => {}
             }
             self.ask_again_where_silent();
