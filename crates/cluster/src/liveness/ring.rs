@@ -61,6 +61,15 @@ pub(crate) fn guardian_of(roster: &Roster, suspect: NodeId) -> Option<NodeId> {
     trusted.min_by_key(|node| position(suspect).wrapping_sub(position(*node)))
 }
 
+/// The first `count` suspects after `me` on the ring.
+pub(crate) fn next_suspects(roster: &Roster, me: NodeId, count: usize) -> Vec<NodeId> {
+    let mut suspects =
+        Vec::from_iter(roster.members().filter(|(_, it)| it.is_suspected()).map(|(node, _)| node));
+    suspects.sort_unstable_by_key(|node| position(*node).wrapping_sub(position(me)));
+    suspects.truncate(count);
+    suspects
+}
+
 /// Where `node` is on the ring. Multiplying by the golden ratio puts consecutive slots as far apart as can
 /// be.
 fn position(node: NodeId) -> u32 {
