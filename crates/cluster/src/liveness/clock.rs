@@ -76,6 +76,8 @@ pub(crate) struct WatchClock {
     worked: Cell<Duration>,
     lost: Cell<Duration>,
     last_beat: Cell<Instant>,
+    /// How long that came after the one before.
+    last_gap: Cell<Duration>,
     /// Until when the clock stands still, to let the others reconnect.
     held_until: Cell<Instant>,
     /// The disk session that took the last heartbeat.
@@ -93,6 +95,7 @@ impl WatchClock {
             counted: Cell::default(),
             worked: Cell::default(),
             lost: Cell::default(),
+            last_gap: Cell::default(),
             last_beat: Cell::new(now()),
             held_until: Cell::default(),
             session: Cell::new(session),
@@ -124,12 +127,13 @@ impl WatchClock {
         self.stride.div_duration_f64(self.beat + self.lateness()).min(1.0)
     }
 
-    /// The time that this node has lately lost in waiting for its heartbeats. Delays add up, and only the time between
-    /// them makes it forget. So a hiccup counts for its length, and an overload for all that can be stated.
+    /// The time that this node has lately lost in waiting for its heartbeats. Stalls add up, and only the time between them makes
+    /// it forget. A steady pace, however slow, counts once.
     pub fn lost(&self) -> Duration {
         let gap = self.last_beat.get().elapsed();
         let earlier = self.lost.get().mul_f64(remainder_after(gap.min(self.stride)));
-        (earlier + gap.saturating_sub(self.stride)).min(LOST_MAX)
+        let stall = gap.saturating_sub(self.stride.max(self.last_gap.get() * 3 / 2));
+        (earlier + stall).max(gap.saturating_sub(self.stride)).min(LOST_MAX)
     }
 
     /// The most by which this node's heartbeats have lately been late, the next one included. Others share its disk and
@@ -147,6 +151,7 @@ impl WatchClock {
         self.lost.set(self.lost());
         let run = reading.saturating_sub(self.counted.replace(reading));
         let gap = self.last_beat.replace(now()).elapsed();
+        self.last_gap.set(gap);
         let held = gap.min(self.stride).saturating_sub(run);
         self.allowance.update(|left| (left + run).saturating_sub(held).min(ALLOWANCE_MAX));
         if self.session.replace(session) != session || gap >= OUTAGE {
