@@ -52,6 +52,19 @@ impl Registrant {
         if level >= self.timing.beat { level } else { Duration::ZERO }
     }
 
+    /// How long to wait for a peer's machine before calling again, where `usual` is enough in calm. A call that is given up too soon
+    /// is work for both ends, which makes the next one slower still.
+    pub fn time_for_a_call(&self, usual: Duration) -> Duration {
+        usual.mul_f64(self.slowness())
+    }
+
+    /// How many times as long as usual things take, in real time.
+    fn slowness(&self) -> f64 {
+        let own = Some(self.clock.lateness()).filter(|late| *late >= self.timing.beat).unwrap_or_default();
+        let needed = patience_for(&self.timing, self.strain().max(own));
+        needed.div_duration_f64(self.timing.suspect_after).clamp(1.0, STRETCH_MAX)
+    }
+
     pub fn is_calm(&self) -> bool {
         self.strain().is_zero()
     }

@@ -1,6 +1,6 @@
 //! Each kind of load against each kind of fault. Only the victims may be fenced, and each must be recovered within 30 s.
 //!
-//! `--nocapture` shows a line of figures for each pair.
+//! `--nocapture` shows a line of figures for each pair. `ALLMEND_PAIR` runs only those whose line begins so.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -192,6 +192,10 @@ async fn stand_still(hosts: Vec<Host>, time: Duration) {
 fn sweep(seeds: u64, loads: &[Load], faults: &[Fault], bound: Duration) {
     let mut missed = Vec::new();
     for (&load, &fault) in loads.iter().flat_map(|load| faults.iter().map(move |fault| (load, fault))) {
+        if std::env::var("ALLMEND_PAIR").is_ok_and(|only| !format!("{load:?}, {fault:?}").starts_with(&only))
+        {
+            continue;
+        }
         let outcomes = Mutex::new(Vec::new());
         simulate(seeds, async || {
             let outcome = Trial::start(load).await.suffer(fault).await;
