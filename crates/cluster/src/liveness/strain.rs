@@ -76,6 +76,12 @@ impl Registrant {
         (needed.min(STRETCH_MAX) * self.clock.rate()).max(1.0)
     }
 
+    /// Whether `node` has stated that it is far later than this one.
+    pub fn is_far_later(&self, node: NodeId) -> bool {
+        let own = self.clock.lateness().max(self.clock.lost());
+        self.strain.sightings.borrow().get(&node).is_some_and(|it| it.late >= (own + self.timing.beat) * 2)
+    }
+
     /// When this registrant first saw the heartbeat of `node` that it has read last, if that was late or a suspect's.
     pub fn first_sighting(&self, node: NodeId) -> Option<Moment> {
         self.strain.sightings.borrow().get(&node).map(|it| it.first)
