@@ -54,7 +54,9 @@ impl Evidence {
             Port::Answers if self.is_disk_slow || !self.strain.is_zero() => Timing::CAP,
             _ => (self.strain * PATIENCE_PER_STRAIN).min(Timing::CAP),
         };
-        self.silence.left_of(self.usual, Timing::CAP).max(for_strain.saturating_sub(self.silence.working))
+        // A failover, or a raised `fence_after`, outlasts the cap.
+        let limit = Timing::CAP.max(self.usual * 2);
+        self.silence.left_of(self.usual, limit).max(for_strain.saturating_sub(self.silence.working))
     }
 }
 

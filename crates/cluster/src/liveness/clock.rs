@@ -55,10 +55,9 @@ impl Moment {
 }
 
 impl Age {
-    /// What is left of a wait of this `length`. However slow the watch clock, it ends at the `limit` in working time, or at twice
-    /// its length if that is more.
+    /// What is left of a wait of this `length`. However slow the watch clock, it ends at the `limit` in working time, unless that is less.
     pub fn left_of(self, length: Duration, limit: Duration) -> Duration {
-        length.saturating_sub(self.watch).min(limit.max(length * 2).saturating_sub(self.working))
+        length.saturating_sub(self.watch).min(limit.max(length).saturating_sub(self.working))
     }
 }
 

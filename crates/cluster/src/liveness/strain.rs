@@ -59,7 +59,7 @@ impl Registrant {
     }
 
     /// How many times as long as usual things take, in real time.
-    fn slowness(&self) -> f64 {
+    pub fn slowness(&self) -> f64 {
         let own = Some(self.clock.lateness()).filter(|late| *late >= self.timing.beat).unwrap_or_default();
         let needed = patience_for(&self.timing, self.strain().max(own));
         needed.div_duration_f64(self.timing.suspect_after).clamp(1.0, STRETCH_MAX)

@@ -146,9 +146,11 @@ impl<'a> Reporter<'a> {
         patience <= Timing::default().partition_after && !peers.has_had_a_late_answer(patience / 2)
     }
 
-    /// More are called if that means everybody, or if this node's side is so small that it has hardly found it.
+    /// More are called if that means everybody, or if this node's side is so small that it has hardly found it. Under strain
+    /// the answers may only be late, and more calls would make them later.
     fn needs_more_witnesses(&self, roster: &Roster) -> bool {
-        self.has_doubts() && (is_small(roster) || self.report.heard.len() < WITNESSES / 4)
+        self.has_doubts()
+            && (is_small(roster) || self.report.heard.len() < WITNESSES / 4 && self.node.me.slowness() == 1.0)
     }
 
     fn has_doubts(&self) -> bool {
@@ -229,8 +231,7 @@ impl<'a> Reporter<'a> {
         if heard != self.report.heard {
             self.last_answer = me.clock.now();
         }
-        let maturity = match me.clock.age(self.last_question).left_of(self.length(), LENGTH_MAX * 2).is_zero()
-        {
+        let maturity = match me.clock.age(self.last_question).left_of(self.length(), LENGTH_MAX).is_zero() {
             true => Maturity::Final,
             false if self.early_turns().contains(&turn) && self.may_be_hasty() => Maturity::Early,
             false => Maturity::Begun,
