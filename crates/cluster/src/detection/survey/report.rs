@@ -24,6 +24,8 @@ use crate::liveness::clock::Moment;
 
 /// How many a member calls at first. As many call it, so in an even split it lacks a link to its own side once in 2^32.
 const WITNESSES: usize = 16;
+/// In overload each new connection takes seconds from both ends' heartbeats.
+const WITNESSES_IF_SLOW: usize = 4;
 /// And how many at most, if some of those have not answered.
 const WITNESSES_IN_DOUBT: usize = 64;
 
@@ -111,7 +113,10 @@ impl<'a> Reporter<'a> {
             }
             match turn {
                 0 if !self.is_sampling => self.call(candidates(&roster), Duration::ZERO),
-                0 => self.call_witnesses(&roster, WITNESSES),
+                0 => self.call_witnesses(
+                    &roster,
+                    if me.slowness() == 1.0 { WITNESSES } else { WITNESSES_IF_SLOW },
+                ),
                 _ if !self.is_sampling => {}
                 _ if turn == self.early_turns().end && self.needs_more_witnesses(&roster) => {
                     self.call_witnesses(&roster, WITNESSES_IN_DOUBT);
