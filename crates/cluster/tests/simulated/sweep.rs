@@ -5,6 +5,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use allmend_disk::Faults;
@@ -196,15 +197,20 @@ fn sweep(seeds: u64, loads: &[Load], faults: &[Fault], bound: Duration) {
         {
             continue;
         }
-        let outcomes = Mutex::new(Vec::new());
+        let (outcomes, resets) = (Mutex::new(Vec::new()), AtomicU64::new(0));
         simulate(seeds, async || {
-            let outcome = Trial::start(load).await.suffer(fault).await;
+            let trial = Trial::start(load).await;
+            let farm = trial.farm.clone();
+            let outcome = trial.suffer(fault).await;
+            resets.fetch_add(farm.disk.counters().resets, Ordering::Relaxed);
             outcomes.lock().unwrap().push(outcome);
         });
         let (lost, mut times): (Vec<_>, Vec<_>) = outcomes.into_inner().unwrap().into_iter().unzip();
         times.sort();
         let (lost, best, worst) = (lost.iter().sum::<usize>(), times[0], times[times.len() - 1]);
-        println!("{load:?}, {fault:?}: {lost} fenced falsely; recovered in {best:.1?} to {worst:.1?}");
+        println!(
+            "{load:?}, {fault:?}: {lost} fenced falsely; recovered in {best:.1?} to {worst:.1?}; {resets:?} resets"
+        );
         missed.extend((lost > 0 || worst >= bound).then_some((load, fault)));
     }
     assert!(missed.is_empty(), "{missed:?}");
@@ -249,5 +255,10 @@ fn on_a_very_slow_disk() {
 
 #[test]
 fn in_a_crowd() {
-    sweep(2, &[Load::Crowded(10), Load::Crowded(30)], &FAULTS, PROMISED);
+    sweep(2, &[Load::Crowded(10)], &FAULTS, PROMISED);
+}
+
+#[test]
+fn in_a_crowd_that_hardly_runs() {
+    sweep(2, &[Load::Crowded(30)], &FAULTS, PROMISED);
 }
