@@ -13,7 +13,7 @@ A receipt had to outlast the replay by another node, new tenants of the slot, th
 its result and the position of the commit that will hold it. Commits count only in order, so the disk has to keep one number for a whole journal: where the replay ended.
 That goes into the 464 unused bytes of the journal's head, with the write that closes it. There is room for 29 journals, and only those that were replayed take any.
 
-A buffered write is committed by whoever writes the buffer back, so the buffer carries its calls. A copy notes each commit of its series, and is answered short at the last that landed.
+A buffered write is committed by whoever writes the buffer back, so the buffer carries its calls. A copy notes each commit of its series, and is answered short at the last that landed. Each MiB of it is one write: [the test of every step](../../tools/sim/tests/every_step.rs) found a copy of 40,000 bytes ending at 4,096, where the cache had its source in two pieces.
 
 **An owner's commit has a position that the asker cannot know.** So an update now leaves the item in the directory that a forwarded call has always left, if its asker may get a successor. The slot's tenants take turns at four sets of lanes.
 
@@ -37,10 +37,10 @@ It has no model in spin. The order of a late request and a look at its receipt i
 
 ## What is left
 
-- **Bytes that are overwritten in place show before any commit.** If the node dies in between, another may read them and write over them, and to repeat the write would make it twice.
-  It is finished if nobody has changed the file's contents, or if those bytes are as it would leave them. Otherwise it says `EIO`. This is the one inference that remains; only writing out of place would end it.
+- **Bytes that are overwritten in place show before any commit.** That is now so only on a full volume, since [an overwrite gets new blocks](overwrites-out-of-place.md). If the node dies in between, another may read them and write over them, and to repeat the write would make it twice.
+  It is finished if nobody has changed the file's contents, or if those bytes are as it would leave them. Otherwise it says `EIO`. This is the one inference that remains.
   A copy that was overwriting always says `EIO`, since its source may have changed.
-- A creation whose file has been freed cannot be answered, and a directory's receipts go with it. Both take a removal by another node, and then 60 s or a full volume.
+- A creation whose file has been freed [cannot always be answered](../bugs/a-create-spun-after-a-takeover.md), and a directory's receipts go with it. Both take a removal by another node, and then 60 s or a full volume.
 - An owner's receipt lasts for three new tenants of the asker's slot, and a commit's for 28 deaths there. A node takes back the slot of its name, and others take that only when no unnamed one is free.
 - With 0.2.0 as the owner, the replayer or the next tenant, the call is in doubt, though inference could often have told. A deed that 0.2.0 left by crashing is not read; a reload leaves none.
 - A rename no longer commits a new version for a minute after a death. A successor of 0.2.0 relied on that if a second node made the same rename and died too.

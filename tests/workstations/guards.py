@@ -83,11 +83,14 @@ def acls():
 
 
 def set_id():
+    # libnfs names a client by its process and second, so a later one can end this one's state. A link needs none.
+    stranger = Nfs(server + "&uid=1001&gid=1001")
     client, tool = Nfs(server + AS_ARTIST), make("tool", 0, 1000, 0o6775)
     assert not works(client.call, "link", "tool", "mine")
     client.call("truncate", "tool", c_uint64(2))
     assert (tool.read_text(), tool.stat().st_mode & 0o7777) == ("sc", 0o775)
-    assert not works(client.call, "link", "tool", "anybodys")
+    assert not works(stranger.call, "link", "tool", "anybodys")
+    stranger.stat("tool")
     subprocess.run("install -dm775 -g1000 team; install -d -o1000 home", shell=True, cwd=node, check=True)
     client.call("link", "tool", "team/link")
     client.call("link", make("own", 1000, 1000, 0o600).name, "home/link")
@@ -126,7 +129,7 @@ def links_beside():
 def links_own():
     Nfs(server + AS_ARTIST).save("lock", b"text")
     (node / "lock").chmod(0o600)
-    assert works(Nfs(server + AS_ARTIST).call, "link", "lock", "mine"), "its owner " + "was refused"
+    assert works(Nfs(server + AS_ARTIST).call, "link", "lock", "mine"), "its owner was refused"
 
 
 def saves_each_write():
@@ -235,7 +238,7 @@ def deletes_new():
     client.share.create("scene", DesiredAccess=0x80000000, ShareAccess=7, CreateDisposition=1)
     make("draft", 0, 0, 0o666).rename(node / "scene")
     works(client.unlink, "scene")
-    assert not (node / "scene").exists(), "the new file " + "has stayed"
+    assert not (node / "scene").exists(), "the new file has stayed"
 
 
 def deletes_links():

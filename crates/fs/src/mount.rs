@@ -231,7 +231,6 @@ impl Fs {
     pub async fn unmount(&self) -> Result<()> {
         let unmount = async {
             self.outlast_trusts().await;
-            self.outlast_tellings().await;
             self.all_unmapped().await;
             Box::pin(self.file_fresh_notes()).await;
             self.turns.begin_leaving();
@@ -242,6 +241,7 @@ impl Fs {
             self.turns.end_trading().await;
             // Whoever takes up the ledger may use all its blocks at once.
             self.end_quarantine().await?;
+            Box::pin(self.pass_on_abandoned()).await;
             failpoint("fs.unmount.before_leave").await;
             self.leave().await.and(synced)
         };

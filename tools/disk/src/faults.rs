@@ -1,6 +1,6 @@
 //! The faults that can be asked for, and the seeded dice that decide where they strike.
 //!
-//! Save for I/O errors, flipped bits and stray writes, each is something that a correct array may do.
+//! Save for I/O errors, flipped bits, stray writes and the ways of LIO, each is something that a correct array may do.
 
 use std::cell::RefCell;
 use std::num::NonZeroU16;
@@ -39,6 +39,13 @@ pub struct Faults {
     /// The disk begins no more commands than this in a second. The others queue, in the order in which they came.
     // Off, since it only slows the disk. Turn it on to measure an overload. See `journal/bugs/overload-collapsed-into-repeated-reads.md`.
     pub commands_per_s: u32,
+    /// The disk has room for so many commands of all initiators. It answers a further one with TASK SET FULL, or with BUSY
+    /// if its session has none there.
+    // Off, since it only slows the disk. Turn it on to test an overload. See `journal/bugs/a-full-queue-turned-heartbeats-away.md`.
+    pub queue_depth: u32,
+    /// Each connection takes in no more bytes than this in a second. Whatever is sent behind them waits, a ping too.
+    // Off, since it only slows the disk. Turn it on to test a full link. See `journal/bugs/a-full-link-saved-nothing.md`.
+    pub link_bytes_per_s: u32,
     /// Added to every command.
     pub latency_us: u32,
     /// Up to this much more, at random, which also reorders commands.
@@ -151,6 +158,11 @@ pub struct Faults {
     // Off, since each failover then costs resets. Turn it on to test the mark of a drain. See
     // `journal/bugs/a-fence-missed-a-write-that-its-victim-was-draining.md`.
     pub restores_older_keys: bool,
+    /// One COMPARE AND WRITE runs at a time, as on LIO, and one more at once for each that has been turned away, until the
+    /// disk restarts. Nothing else makes it atomic. The disk's vendor stays as it is.
+    // Off, since no correct array does that. Turn it on to test what nodes do about it. See
+    // `journal/bugs/two-nodes-took-one-slot-on-lio.md`.
+    pub swaps_like_lio: bool,
 }
 
 /// A range in which every command is delayed.
@@ -202,6 +214,8 @@ impl Default for Faults {
             write_cache_us: 0,
             torn_read_rate: 0.0,
             commands_per_s: 0,
+            queue_depth: 0,
+            link_bytes_per_s: 0,
             latency_us: 0,
             jitter_us: 0,
             spike_rate: 0.0,
@@ -245,6 +259,7 @@ impl Default for Faults {
             declares_volatile_cache: false,
             restarts_like_lio: false,
             restores_older_keys: false,
+            swaps_like_lio: false,
         }
     }
 }
@@ -287,7 +302,9 @@ impl Faults {
     pub fn with_weak_fence(self, seed: u64, controllers: u16) -> Faults {
         match (seed % 32, controllers) {
             // With more, a failover would last for minutes.
-            (7 | 9, 1) => Faults { preempts_like_lio: true, restarts_like_lio: true, ..self },
+            (7 | 9, 1) => {
+                Faults { preempts_like_lio: true, restarts_like_lio: true, swaps_like_lio: true, ..self }
+            }
             (7, _) => Faults { restores_older_keys: true, ..self },
             (9 | 13, _) => {
                 Faults { preempts_without_waiting: true, refuses_takeovers: seed % 64 >= 32, ..self }

@@ -16,6 +16,7 @@ mod loss;
 mod lost_copies;
 mod mapper;
 mod mapping;
+mod out_of_place;
 mod presence;
 mod presumed_loss;
 mod punch;
@@ -52,7 +53,7 @@ pub use sums::Filled;
 pub(crate) use unheard::CatchingUp;
 
 use crate::blocks::BLOCK;
-use crate::inode::{Buffer, overlay};
+use crate::inode::{Buffer, Moving, overlay};
 
 /// The numbers of the blocks that hold any of `bytes`.
 fn blocks_of(bytes: Range<u64>) -> Range<u64> {

@@ -9,7 +9,8 @@
 //!
 //! A call is refused only if what is *used* leaves it no room. If other nodes' allowances or deleted files are in the
 //! way, it recalls those and polls again. A silent node may have freed any amount, so **nothing is refused on an estimate:**
-//! the call waits until that node has answered or has been recovered.
+//! the call waits until that node has answered or has been recovered. Nor is anything refused on a sum that has a gap,
+//! nor granted while the gap may close: the call fails with the disk's error.
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use super::Quotas;
 use super::book::Depth;
 use super::poll::QuotaShare;
 use super::stores::Stores;
+use crate::certainty::Partial;
 use crate::{Error, Result, interrupt};
 
 /// All allowances together are at most this part of a limit, unless the two floors below are more.
@@ -42,8 +44,10 @@ const PROMISE: Duration = Duration::from_millis(100);
 /// How often a call asks again while a node is silent.
 const SILENCE_POLL: Duration = Duration::from_millis(100);
 
-/// How long a call waits for deleted files while none is freed, and how often it looks.
-const FREEING_PATIENCE: Duration = Duration::from_secs(5);
+/// A call waits for deleted files for as long as they take, unless they may be waiting for it: the kernel gives no file back
+/// while a call holds one of its pages. So it gives up if none has been freed, and a recall has been stuck, for this long.
+const STUCK: Duration = Duration::from_secs(5);
+/// How often it looks.
 const FREEING_POLL: Duration = Duration::from_millis(20);
 
 /// Pauses between polls are in units of this times the number of members, which bounds the polls that a node must answer.
@@ -68,6 +72,8 @@ pub(super) struct Account {
     raise: Option<Raise>,
     /// What the last poll found to be left under the limit.
     pub(super) room: Amount,
+    /// The same once deleted files have been freed.
+    room_to_come: Amount,
     /// When the last poll that ended in a refusal began, and when it ended.
     refusal: Option<(Instant, Instant)>,
     pub(super) stores: Stores,
@@ -112,6 +118,7 @@ impl Account {
             promised: (Amount::ZERO, Instant::ZERO),
             raise: None,
             room: limit,
+            room_to_come: limit,
             refusal: None,
             stores: Stores::default(),
             turn: Arc::default(),
@@ -167,6 +174,7 @@ impl Account {
         // The quota has changed since the poll began.
         let Some(Raise { ceiling: sought, need }) = self.raise.take() else { return Verdict::Contended };
         self.room = self.limit - (others.used + self.used);
+        self.room_to_come = self.room + others.dying + self.dying;
         let wanted = self.used + need + self.fair_allowance(nodes);
         self.ceiling = self.ceiling.max(sought.min(wanted).min(self.limit - others.ceiling));
         self.allowance = (self.ceiling.min(wanted) - self.used - need).max(Amount::ZERO);
@@ -179,7 +187,7 @@ impl Account {
             Verdict::Contended
         } else if others.is_estimated {
             Verdict::Unsure
-        } else if covers(self.room + others.dying + self.dying, need) {
+        } else if covers(self.room_to_come, need) {
             Verdict::Freeing
         } else {
             Verdict::Refused
@@ -264,7 +272,8 @@ impl Quotas {
         let came = env::now();
         let Some(turn) = self.with_account(quota, |account| account.turn.clone()) else { return Ok(()) };
         let _turn = turn.lock().await;
-        let state = self.with_account(quota, |account| (account.spare(), account.room, account.refusal));
+        let state =
+            self.with_account(quota, |account| (account.spare(), account.room_to_come, account.refusal));
         match state {
             None => return Ok(()),
             Some((spare, ..)) if covers(spare, need) => return Ok(()),
@@ -283,7 +292,8 @@ impl Quotas {
             let verdict = self.try_raise(quota, need, tries > 0).await?;
             let room = self.with_account(quota, |account| account.room).unwrap_or_default().min(need);
             let best = most.map_or(room, |most: Amount| most.max(room));
-            if most.replace(best) != Some(best) || matches!(verdict, Verdict::Unsure) {
+            let is_disk_away = self.volume.cluster.lease_end() <= env::now();
+            if most.replace(best) != Some(best) || is_disk_away || matches!(verdict, Verdict::Unsure) {
                 hoped = env::now();
             }
             match verdict {
@@ -306,7 +316,7 @@ impl Quotas {
                 Verdict::Contended => {
                     env::sleep(self.pause() * tries.min(8) * (env::random() % 16) as u32 / 16).await;
                 }
-                Verdict::Freeing if hoped.elapsed() < FREEING_PATIENCE => {
+                Verdict::Freeing if hoped.elapsed().min(self.longest_recall()) < STUCK => {
                     env::reached("a call waited for deleted files to leave a quota");
                     env::sleep(FREEING_POLL.max(self.pause()) * tries.min(1)).await;
                 }
@@ -336,8 +346,15 @@ impl Quotas {
         let conclude = |account: &mut Account| match polled {
             // A new account is another caller's to raise.
             _ if !Arc::ptr_eq(&account.turn, &turn) => Ok(Verdict::Granted),
-            Ok(others) => Ok(account.conclude(others, nodes)),
-            Err(error) => {
+            Ok(Partial { found, gap: None }) => Ok(account.conclude(found, nodes)),
+            // What a corrupt page held is lost until a repair, and must not stop the tree meanwhile.
+            Ok(Partial { found, gap: Some(error) }) if error.is_corrupt() => {
+                match account.conclude(found, nodes) {
+                    Verdict::Refused => Err(error),
+                    verdict => Ok(verdict),
+                }
+            }
+            Err(error) | Ok(Partial { gap: Some(error), .. }) => {
                 account.raise = None;
                 Err(error)
             }
@@ -346,11 +363,11 @@ impl Quotas {
     }
 
     /// The sum of the others' shares. It is exact, unless all that is sought fits beside it.
-    async fn poll_for_raise(&self, quota: QuotaId, recalls: bool) -> Result<QuotaShare> {
+    async fn poll_for_raise(&self, quota: QuotaId, recalls: bool) -> Result<Partial<QuotaShare>> {
         let poll = async {
             match self.others_share(quota, if recalls { Depth::Recalling } else { Depth::Recent }).await? {
                 (others, Depth::Recent)
-                    if self.with_account(quota, |it| it.fits_beside(others)) == Some(false) =>
+                    if self.with_account(quota, |it| it.fits_beside(others.found)) == Some(false) =>
                 {
                     Ok(self.others_share(quota, Depth::Exact).await?.0)
                 }
@@ -363,6 +380,10 @@ impl Quotas {
     /// `None` if the quota is gone.
     pub(super) fn with_account<T>(&self, quota: QuotaId, work: impl FnOnce(&mut Account) -> T) -> Option<T> {
         self.accounts.borrow_mut().get(quota).map(work)
+    }
+
+    fn longest_recall(&self) -> Duration {
+        self.sweep.upgrade().map_or(Duration::MAX, |sweep| sweep.longest_recall())
     }
 
     fn nodes(&self) -> u32 {

@@ -2,7 +2,8 @@
 
 use allmend_fuse::Program;
 
-use super::procfs::{field, numbers, read};
+use super::procfs::{field, numbers};
+use crate::looks::read;
 
 const COMMAND_BYTES_MAX: usize = 1024;
 

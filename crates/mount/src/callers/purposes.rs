@@ -1,8 +1,5 @@
 //! What a caller's system call does with its paths, as far as `/proc` shows it.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
-
 use allmend_fuse::{Purpose, climbs, ending};
 
 use crate::callers::dialects::{FOREIGN, OTHER};
@@ -13,6 +10,18 @@ const PIECE_BYTES: u64 = 4096;
 
 /// No pointer is below this (`vm.mmap_min_addr`). The number of `fstat` is that of an `open` by `int 0x80`.
 const ADDRESS_MIN: u64 = 4096;
+
+/// These walk no path, and the kernel gives them no second try.
+const BY_DESCRIPTOR: [libc::c_long; 8] = [
+    libc::SYS_fstat,
+    libc::SYS_fchdir,
+    libc::SYS_fgetxattr,
+    libc::SYS_fsetxattr,
+    libc::SYS_flistxattr,
+    libc::SYS_fremovexattr,
+    libc::SYS_fchmod,
+    libc::SYS_fchown,
+];
 
 /// From Linux 6.6.
 const SYS_FCHMODAT2: libc::c_long = 452;
@@ -43,7 +52,7 @@ pub fn purpose(thread: u32) -> Purpose {
         libc::SYS_truncate | libc::SYS_listxattr | libc::SYS_llistxattr => other(&[0]),
         libc::SYS_linkat => other(&[1, 3]),
         libc::SYS_symlinkat => other(&[2]),
-        libc::SYS_fstat | libc::SYS_fchdir if arguments[0] < ADDRESS_MIN => other(&[]),
+        _ if BY_DESCRIPTOR.contains(&number) && arguments[0] < ADDRESS_MIN => other(&[]),
         #[cfg(target_arch = "x86_64")]
         libc::SYS_open | libc::SYS_stat | libc::SYS_lstat | libc::SYS_access | libc::SYS_readlink => look(0),
         #[cfg(target_arch = "x86_64")]
@@ -87,11 +96,6 @@ pub fn is_changing_owner(thread: u32) -> bool {
 /// See [`Callers::is_opening_handle`](allmend_fuse::Callers::is_opening_handle).
 pub fn is_opening_handle(thread: u32) -> bool {
     matches!(registers(thread), Some((libc::SYS_open_by_handle_at, _)))
-}
-
-/// See [`Callers::is_examining_link`](allmend_fuse::Callers::is_examining_link).
-pub fn is_examining_link(thread: u32) -> bool {
-    matches!(registers(thread), Some((libc::SYS_name_to_handle_at | libc::SYS_readlinkat, _)))
 }
 
 /// See [`Callers::is_listing_xattrs`](allmend_fuse::Callers::is_listing_xattrs).
@@ -154,12 +158,11 @@ fn may_climb(thread: u32, address: u64) -> bool {
 
 /// The path that `thread` has at `address`. It may be in a mapping of ours, but the kernel has just read it.
 fn path_at(thread: u32, address: u64) -> Option<Vec<u8>> {
-    let (memory, mut path) = (File::open(format!("/proc/{thread}/mem")).ok()?, Vec::new());
+    let (memory, mut path) = (Memory::of(thread), Vec::new());
     while path.len() < libc::PATH_MAX as usize {
         // Never into a further page than need be.
         let next = address.checked_add(path.len() as u64)?;
-        let mut piece = vec![0; (PIECE_BYTES - next % PIECE_BYTES) as usize];
-        memory.read_exact_at(&mut piece, next).ok()?;
+        let piece = memory.read(next, (PIECE_BYTES - next % PIECE_BYTES) as usize)?;
         path.extend(piece.iter().take_while(|byte| **byte != 0));
         if piece.contains(&0) {
             return Some(path);

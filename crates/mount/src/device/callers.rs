@@ -6,11 +6,12 @@ use std::ops::Range;
 use allmend_fuse::{Buffer, Callers, Check, Credentials, Place, Purpose, Sight, Transfer, Write, WriteCall};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use rustix::process::{Pid, test_kill_process, test_kill_process_group};
+use rustix::process::{Pid, test_kill_process};
 
 use super::Device;
 use crate::callers::priority::LOAN;
-use crate::callers::{checks, groups, procfs, purposes, syscall, writers};
+use crate::callers::{checks, procfs, purposes, syscall, writers};
+use crate::looks;
 use crate::threads::spawn_blocking;
 
 /// How long a look at a caller's memory may take. The guess that then stands is the one that loses no data.
@@ -52,7 +53,7 @@ impl Callers for Device {
     }
 
     fn hides_call(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        spawn_blocking(move || procfs::read(thread, "syscall").is_none())
+        spawn_blocking(move || looks::read(thread, "syscall").is_none())
             .map(|it| it.unwrap_or(true))
             .boxed_local()
     }
@@ -120,11 +121,6 @@ impl Callers for Device {
         look.map(Result::unwrap_or_default).boxed_local()
     }
 
-    fn is_examining_link(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        let look = spawn_blocking(move || purposes::is_examining_link(thread));
-        look.map(Result::unwrap_or_default).boxed_local()
-    }
-
     fn is_listing_xattrs(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
         let look = spawn_blocking(move || purposes::is_listing_xattrs(thread));
         look.map(Result::unwrap_or_default).boxed_local()
@@ -155,18 +151,6 @@ impl Callers for Device {
             Some(is) => std::future::ready(is).boxed_local(),
             None => spawn_blocking(look).map(Result::unwrap_or_default).boxed_local(),
         }
-    }
-
-    fn may_hold_former(&self, thread: u32, name: Vec<u8>) -> LocalBoxFuture<'static, bool> {
-        spawn_blocking(move || syscall::may_hold_former(thread, &name))
-            .map(|it| it.unwrap_or(true))
-            .boxed_local()
-    }
-
-    fn holds_without_namesake(&self, thread: u32, ino: u64) -> LocalBoxFuture<'static, bool> {
-        spawn_blocking(move || syscall::holds_without_namesake(thread, ino))
-            .map(Result::unwrap_or_default)
-            .boxed_local()
     }
 
     fn is_in_first_user_namespace(&self, thread: u32) -> bool {
@@ -215,15 +199,6 @@ impl Callers for Device {
 
     fn killed(&self, thread: u32, may_be_gone: bool) -> LocalBoxFuture<'static, ()> {
         procfs::killed(thread, may_be_gone).boxed_local()
-    }
-
-    fn group_of(&self, thread: u32) -> (u32, bool) {
-        (groups::group_of(thread), groups::is_first_thread(thread))
-    }
-
-    fn has_group_ended(&self, group: u32) -> bool {
-        Pid::from_raw(group as i32)
-            .is_some_and(|it| test_kill_process_group(it) == Err(rustix::io::Errno::SRCH))
     }
 
     fn has_ended(&self, thread: u32) -> bool {

@@ -9,10 +9,12 @@ use allmend_format::{BLOCK_BYTES, FileId};
 use serde::{Deserialize, Serialize};
 
 use super::relabel::unless_deleted;
+use crate::certainty::Figure;
 use crate::{Error, Fs, Listed, Result};
 
-/// A directory that lies deeper is given no path.
+/// Users decide how deep a quota's directory lies. A path leaves out the first names if it would have more, or more bytes.
 const DEPTH_MAX: usize = 2048;
+const PATH_BYTES_MAX: usize = 4096;
 
 /// One quota, and its use with that of the quotas within it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,7 +22,7 @@ pub struct QuotaReport {
     /// Its number.
     pub id: QuotaId,
     /// Its directory, from the volume's root. `None` if that or the quota has been removed, and some files are still
-    /// charged to it.
+    /// charged to it. A `?` stands for names that cannot be read, or that would make it too long.
     pub path: Option<String>,
     /// Whether it is on the very directory that was asked about.
     pub is_here: bool,
@@ -30,7 +32,7 @@ pub struct QuotaReport {
     pub limits: Limits,
     /// What it holds. A deleted file counts until it has been freed.
     pub used: Amount,
-    /// Whether some node is silent, and counts with the use that it last told.
+    /// Whether some node is silent, and counts with the use that it last told, or some counters cannot be read.
     pub is_estimated: bool,
     /// What its tree's trash keeps, if it has one.
     pub trash: Option<Policy>,
@@ -92,19 +94,25 @@ impl Fs {
         self.report_with(self.root(), async |quotas| Ok(self.quotas.stored_use(quotas).await)).await
     }
 
-    /// `use_of` says what each of some quotas uses, and whether that is only an estimate.
+    /// `use_of` says what each of some quotas uses.
     async fn report_with(
         &self,
         dir: FileId,
-        use_of: impl AsyncFnOnce(&[QuotaId]) -> Result<Vec<(Amount, bool)>>,
+        use_of: impl AsyncFnOnce(&[QuotaId]) -> Result<Vec<Figure<Amount>>>,
     ) -> Result<Vec<QuotaReport>> {
         let (table, mut parents) = (self.read_quotas().await?, Parents::new());
         let above = self.line_above(dir, &mut parents).await?.ok_or(Error::NotFound)?;
         let mut found: Vec<(&Quota, Option<Vec<FileId>>)> = Vec::new();
         for quota in table.quotas.values() {
-            let line = match unless_gone(self.top_of(quota).await)?.flatten() {
-                Some(_) => self.line_above(quota.top, &mut parents).await?,
-                None => None,
+            let line = async {
+                match unless_gone(self.top_of(quota).await)?.flatten() {
+                    Some(_) => self.line_above(quota.top, &mut parents).await,
+                    None => Ok(None),
+                }
+            };
+            let line = match line.await {
+                Err(error) if error.is_unreadable() => Some(vec![quota.top, self.root()]),
+                line => line?,
             };
             if dir == self.root()
                 || line.as_ref().is_some_and(|line| line.contains(&dir) || above.contains(&quota.top))
@@ -114,22 +122,22 @@ impl Fs {
         }
         let names = self.names_of(found.iter().filter_map(|(_, line)| line.as_deref())).await?;
         let used = use_of(&found.iter().map(|(quota, _)| quota.id).collect::<Vec<_>>()).await?;
-        let reports =
-            found.into_iter().zip(used).filter(|((_, line), (used, _))| line.is_some() || used.files != 0);
-        let report = |((quota, line), (used, is_estimated)): ((&Quota, Option<Vec<FileId>>), _)| {
+        let reports = found
+            .into_iter()
+            .zip(used)
+            .filter(|((_, line), used)| line.is_some() || used.roughly().files != 0);
+        let report = |((quota, line), used): ((&Quota, Option<Vec<FileId>>), Figure<Amount>)| {
             let name = |dir: &FileId| names.get(dir).map_or("?", String::as_str);
             let is_here = quota.top == dir && line.is_some();
-            let path = line.map(|line| {
-                format!("/{}", line.iter().rev().skip(1).map(name).collect::<Vec<_>>().join("/"))
-            });
+            let path = line.map(|line| path_of(line[..line.len() - 1].iter().map(name)));
             QuotaReport {
                 id: quota.id,
                 path,
                 is_here,
                 state: quota.state,
                 limits: quota.limits,
-                used,
-                is_estimated,
+                used: used.roughly(),
+                is_estimated: used.exact().is_none(),
                 trash: quota.trash,
                 is_only_for_trash: quota.is_only_for_trash,
                 failure: self
@@ -187,7 +195,7 @@ impl Fs {
         Ok(self.line_above(quota.top, &mut Parents::new()).await?.is_some_and(|line| line.contains(&dir)))
     }
 
-    /// `dir` and the directories above it, up to the root. `None` if it has been removed.
+    /// `dir` and the directories above it, up to the root, which always comes last. `None` if it has been removed.
     async fn line_above(&self, dir: FileId, parents: &mut Parents) -> Result<Option<Vec<FileId>>> {
         let (mut line, mut at) = (vec![dir], dir);
         while at != self.root() {
@@ -195,9 +203,9 @@ impl Fs {
                 let fields = unless_gone(self.live_directory(at).await)?;
                 unknown.insert(fields.map(|fields| fields.parent));
             }
-            let Some(parent) = parents[&at].filter(|_| line.len() <= DEPTH_MAX) else { return Ok(None) };
-            line.push(parent);
-            at = parent;
+            let Some(parent) = parents[&at] else { return Ok(None) };
+            at = if line.len() <= DEPTH_MAX { parent } else { self.root() };
+            line.push(at);
         }
         Ok(Some(line))
     }
@@ -215,13 +223,31 @@ impl Fs {
                 }
                 !children.is_empty()
             };
-            unless_gone(self.list(parent, 0, take).await)?;
+            match self.list(parent, 0, take).await {
+                Err(error) if error.is_unreadable() => {}
+                listed => _ = unless_gone(listed)?,
+            }
         }
         Ok(names)
     }
 }
 
-/// `None` for a file that has been deleted or is damaged. A report does without it.
+/// The path that has these `names`, which begin with the last.
+fn path_of<'a>(names: impl Iterator<Item = &'a str>) -> String {
+    let (mut shown, mut bytes) = (Vec::new(), 0);
+    for name in names {
+        bytes += name.len() + 1;
+        if bytes > PATH_BYTES_MAX {
+            shown.push("?");
+            break;
+        }
+        shown.push(name);
+    }
+    shown.reverse();
+    format!("/{}", shown.join("/"))
+}
+
+/// `None` for a file that has been deleted or is corrupt. A report does without it.
 fn unless_gone<T>(outcome: Result<T>) -> Result<Option<T>> {
-    if outcome.as_ref().is_err_and(Error::is_damage) { Ok(None) } else { unless_deleted(outcome) }
+    if outcome.as_ref().is_err_and(Error::is_corrupt) { Ok(None) } else { unless_deleted(outcome) }
 }
