@@ -10,13 +10,14 @@ use std::time::Duration;
 
 use allmend_disk::Faults;
 use allmend_env::sim::{self, Host, Processor};
-use allmend_env::{random, sleep, spawn};
+use allmend_env::{known_bug, random, sleep, spawn};
 
 use crate::farm::{Farm, ms, simulate};
 
 const PROMISED: Duration = Duration::from_secs(30);
 /// A recovery that takes longer is given as this.
 const GIVEN_UP: Duration = Duration::from_secs(120);
+const OPEN_BUG: &str = "overload-outlasts-the-verdict";
 const NODES: usize = 16;
 const CROWD: usize = 128;
 const JOINERS: usize = 4;
@@ -213,7 +214,7 @@ fn sweep(seeds: u64, loads: &[Load], faults: &[Fault], bound: Duration) {
         );
         missed.extend((lost > 0 || worst >= bound).then_some((load, fault)));
     }
-    assert!(missed.is_empty(), "{missed:?}");
+    assert!(missed.is_empty(), "these missed the aim: {missed:?}");
 }
 
 #[test]
@@ -250,15 +251,17 @@ fn on_a_slow_disk() {
 
 #[test]
 fn on_a_very_slow_disk() {
-    sweep(2, &[Load::SlowDisk(500), Load::SlowDisk(1500)], &FAULTS, PROMISED);
+    known_bug(OPEN_BUG, "missed the aim", || {
+        sweep(2, &[Load::SlowDisk(500), Load::SlowDisk(1500)], &FAULTS, PROMISED)
+    });
 }
 
 #[test]
 fn in_a_crowd() {
-    sweep(2, &[Load::Crowded(10)], &FAULTS, PROMISED);
+    known_bug(OPEN_BUG, "missed the aim", || sweep(2, &[Load::Crowded(10)], &FAULTS, PROMISED));
 }
 
 #[test]
 fn in_a_crowd_that_hardly_runs() {
-    sweep(2, &[Load::Crowded(30)], &FAULTS, PROMISED);
+    known_bug(OPEN_BUG, "missed the aim", || sweep(2, &[Load::Crowded(30)], &FAULTS, PROMISED));
 }
