@@ -26,7 +26,7 @@ const SEVERAL: usize = 3;
 const SAMPLED: usize = 64;
 const SUSPECTS_SAMPLED: usize = 8;
 /// Suspicion is never slower than this many times the usual.
-const STRETCH_MAX: f64 = 16.0;
+pub(crate) const STRETCH_MAX: f64 = 16.0;
 
 /// What one registrant has read of those that are late or suspected.
 #[derive(Default)]
