@@ -31,7 +31,7 @@ The same figure slows suspicions, surveys (to 12 s at most), calls to peers, and
 ## Figures
 
 `cargo test -p allmend-cluster --test simulated sweep:: -- --nocapture`. Each cell is the worst time from fault to recovery in seconds, before → after. In bold are the healthy nodes that lost their mounts, over all seeds.
-There are 16 nodes and 4 seeds, but 2 for the two slowest disks and the crowds. A crowd is 128 nodes on four processors, of which four die. "Before" is `2bbb3709`. The rule was tuned on these same seeds.
+There are 16 nodes and 4 seeds, but 2 for the two slowest disks and the crowds. A crowd is 128 nodes on four processors, of which four die. "Before" is `2bbb3709`. The rule was tuned on these same seeds. Twelve more, on the rows down to 300 ms, gave no false fence and no recovery over 29 s.
 
 | Load | Power loss | Crash and remount | Cut from peers | Cut from the disk | Four more mount |
 |---|--:|--:|--:|--:|--:|
@@ -62,7 +62,7 @@ Of the crate's older tests, one fails: when 1,024 leave at once, one wrong suspi
 | \* One is cut off among the starved | 49 to 57 s | 16 to 19 s |
 | One freezes on a disk of 1.5 s | fence begun after 33 s, recovered after 76 | **29 s and 70 s: not fixed** |
 
-\* With `--fence-after 3s` added. Without it these scripts stop early, since their first pauses already get a node fenced. So did the one that was also run without this work. The likely cause is that a node with retained locks now asks for an early fence.
+\* With `--fence-after 3s` added. Without it these scripts stop early, since their first pauses already get a node fenced. So did the one that was also run without this work. The likely cause is that a node with retained locks now asks for an early fence. With that option, the three scripts of the first two starred rows show their bugs without this work.
 
 ## What was tried, in order
 
@@ -106,7 +106,7 @@ Before it is merged:
 5. **Stand-ins can make two fencers, and so a reset of the unit.** The slowest crowd showed one. The sweep counts resets, and the other loads had none.
 6. With four witnesses, a split into many sides may not find the largest. Overload and such a split were not tried together.
 7. Nothing but the strain keeps one wave of early fences from starting the next. The sweep's small clusters do not rejoin.
-8. Since the last change, to leavers, neither the sweep nor the other tests of 1,024 nodes have run, and the marks of known bugs never have. Run the sweep on new seeds, the whole file system's simulations, and the system tests. None of these three was run.
+8. The five other tests of 1,024 nodes passed before the last change, to leavers, and have not run since. Run those, the crowds on new seeds, the whole file system's simulations, and the system tests. The last three were never run.
 9. Reword F17 and F27 in `tests/promises/list.md`, add a line to `CHANGELOG.md`, and give each bug its page. `tools/bench`'s rack drill still waits for unrest to end.
 
 To finish the one rule:
