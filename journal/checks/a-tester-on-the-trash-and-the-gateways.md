@@ -1,7 +1,7 @@
 # The fixes of the trash and of the gateways, at 2e2ccc74
 
 A tester (a model) read both batches of fixes, and tried the release build beside that of ddb0f336, which has neither.
-The reproducers are in [`tests/known-bugs/trash_gateways`](../../tests/known-bugs/trash_gateways).
+The reproducers are in `tests/known-bugs/trash_gateways` at 1c3d4f77. [The first four](../bugs/unreadable-records-blocked-the-trash.md) and [the fifth](../bugs/a-vetoed-folder-crashed-samba.md) have since been fixed.
 
 ## Finds
 
