@@ -35,6 +35,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [peer-connections](decisions/peer-connections.md): numbered messages, so that no connection need be refused.
 - [redo-journal](decisions/redo-journal.md): group commit, release records, and a replay in one pass.
 - [Doing without LIO's lock](decisions/taking-turns-on-lio.md)
+- [One verdict of death](decisions/one-verdict.md)
 
 ### Locks
 
@@ -204,6 +205,9 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [Cached reads, mappings and programs at `0ffce882`](checks/cached-reads-and-programs-at-0ffce882.md)
 - [Upgrades and the operator's tools at `0ffce882`](checks/upgrades-and-tools-at-0ffce882.md)
 - [Where the time goes, on one LUN](checks/where-the-time-goes-on-one-lun.md)
+- [The fixes of the trash and of the gateways, at 2e2ccc74](checks/a-tester-on-the-trash-and-the-gateways.md)
+- [A tester on the turns on LIO](checks/a-tester-on-the-turns-on-lio.md)
+- [The runs after ddb0f336](checks/runs-after-ddb0f336.md)
 
 ## Bugs
 
@@ -323,6 +327,9 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 ### Fixed
 
+- [Records of unreadable files blocked the trash](bugs/unreadable-records-blocked-the-trash.md)
+- [One cut link made every bystander a suspect](bugs/one-cut-link-made-every-bystander-a-suspect.md)
+- [A vetoed folder crashed Samba](bugs/a-vetoed-folder-crashed-samba.md)
 - [The trash used up the quotas](bugs/the-trash-used-up-the-quotas.md)
 - [The sweep waited for the room that only it could make](bugs/the-sweep-waited-for-its-own-room.md)
 - [The Debian package lacked its trigger](bugs/the-package-lacked-its-trigger.md)

@@ -21,3 +21,4 @@ One message.
 ## Test
 
 `a_clean_leave_counts_though_the_nodes_status_comes_late`, in `tests/rejoining/supervisor.rs`. It holds the status back by tracing the node.
+Its first version passed without the fix: after an `umount` the supervisor starts a successor, which finds no mount and ends well. Only a supervisor that was told to quit gives the error, so the test sends `SIGTERM`.

@@ -170,7 +170,7 @@ while not os.path.exists(f'{{GO}}.half'):
         ),
     );
     tracer.wait_for_log("at half");
-    mount.unmount();
+    mount.signal(Signal::TERM);
     assert!(mount.wait().success(), "{}", mount.log());
     tracer.expect(&[]);
     rig.finish();

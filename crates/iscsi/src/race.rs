@@ -19,7 +19,7 @@ use crate::{Error, Result, SECTOR_BYTES, Swap};
 const NEED: &str = "a COMPARE AND WRITE that only one can win";
 const TWO_WON: &str = "Two have won at once, so two nodes could take one slot, and synced files could be lost. Linux's LIO is like \
                        that once it has turned one away. Restart the target's machine. For a lasting cure on LIO, leave its vendor \
-                       as LIO-ORG and upgrade every node";
+                       as LIO-ORG and upgrade every node. One that has died before its upgrade needs `allmend fence URL NODE`";
 
 const RACERS: usize = 4;
 /// So many rounds must have had one winner. Two swaps that may overlap need not.
