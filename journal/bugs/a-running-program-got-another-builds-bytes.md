@@ -21,6 +21,7 @@ The version has a table of its own. The word with the `mtime` stays, since a rel
 ## Cost
 
 One pin for each program that runs for over 0.1 s, out of the 4,096. An open for writing of an executable that a dead node followed now waits, where only the write did.
+At first that held for empty files too. So a rival could not even open a lock file that Python had made with its default mode, which `rejoining::locks` caught. Nothing runs from an empty file, so those are let through.
 
 ## What is left
 

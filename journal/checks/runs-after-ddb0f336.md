@@ -15,9 +15,9 @@ The scripts for crowds, separate machines, sizes and bounds were run only beside
 |---|---|---|
 | ddb0f336 | beside eight builds | One test failed: `the_kernel_does_not_hoard…` took 62 s of its 60. Its one command is now five. A second reader (a model) found that this gives it five times as long, and hides no slowdown that it used to show. |
 | The first merge of the fixes, the tests on the real clock | a load of about 146 | 1,534 of 1,538 passed. See below. |
-| b4af5963 | light | CI2RESULT |
+| b4af5963 | light | 26 tests failed, for two causes, and all else passed. Ganesha's tests ran its starter from the checkout, which they hide if that is in `/var`; they now run a copy. And [an open of a lock file waited for a successor](../bugs/a-running-program-got-another-builds-bytes.md#cost). |
 
-Of those four failures, two are fixed: a cycle among the modules of `fs`, and a supervisor that took a node's slow exit for a death.
+Of the merge's four failures, two are fixed: a cycle among the modules of `fs`, and a supervisor that took a node's slow exit for a death.
 **Two are open.** `opposing_renames_of_directories…` got a false `ESTALE`, and in `so_do_they_from_the_oldest_release` a starved node was fenced. Both are of kinds that [the known issues](../../docs/known-issues.md) list. Neither was traced further, and both tests still run.
 
 `a_successor_that_dies_half_way_leaves_the_next_all_it_needs` failed once at a load of 130, and its output was lost. No cause was found.

@@ -75,7 +75,9 @@ impl Gateway {
         let changes = [("/mnt/farm", &*mount), ("192.0.2.0/24", "127.0.0.1")];
         configure(&path, include_str!("../../packaging/gateway/ganesha.conf"), &changes);
         let prepare = "mkdir -p /var/lib/nfs/ganesha /run/ganesha /run/rpcbind; rpcbind";
-        let starter = shipped("start-ganesha");
+        // The checkout may be in `/var`, which the server does not see.
+        write_starter(rig, &build_module(rig, "ganesha"));
+        let starter = rig.dir().join("start");
         let server =
             serve(rig, prepare, &format!("sh '{}' -F -L STDOUT -f {}", starter.display(), path.display()));
         server.wait_for_log("NFS SERVER INITIALIZED");

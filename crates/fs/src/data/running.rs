@@ -58,7 +58,8 @@ impl Fs {
         self.with_space(async |space| {
             let locked = self.exclusive(file).await?;
             self.expect_not_running(&locked).await?;
-            if self.may_have_retained_tail(file) {
+            // Nothing runs from an empty file. Many a lock file is one, and has execute bits by accident.
+            if self.attr(&locked).size > 0 && self.may_have_retained_tail(file) {
                 return Ok(None);
             }
             let runs_here = self.kernel_cache().is_some_and(|kernel| kernel.is_running(file));
