@@ -67,11 +67,7 @@ pub(crate) struct Moves {
 /// The right to make a rename that other kernels must follow.
 pub struct Turn {
     _guard: Guard,
-    pub at: allmend_env::Instant,
-    pub notes: RefCell<String>,
 }
-impl Turn { pub fn note(&self, what: &str) { *self.notes.borrow_mut() += &format!(" {what}@{}", self.at.elapsed().as_millis()); } }
-impl Drop for Turn { fn drop(&mut self) { tracing::info!("TURN {}{}", self.at.elapsed().as_millis(), self.notes.borrow()); } }
 
 /// False for a call that an earlier node may have made, which cannot start again.
 pub(super) fn takes_turns() -> bool {
@@ -117,7 +113,7 @@ impl Fs {
     /// Waits for the [`Turn`]. The caller must hold no lock.
     #[allmend_env::boxed]
     pub async fn turn_to_move(&self) -> Result<Turn> {
-        Ok(Turn { _guard: self.take_lock(Lock::Moving.key(), Mode::Exclusive).await?, at: allmend_env::now(), notes: Default::default() })
+        Ok(Turn { _guard: self.take_lock(Lock::Moving.key(), Mode::Exclusive).await? })
     }
 
     /// Tells the other nodes that this one is about to move `dir`.

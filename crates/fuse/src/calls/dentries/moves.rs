@@ -238,7 +238,7 @@ impl Adapter {
             }
         };
         match turn {
-            Some(_turn) => { _turn.note("announce"); announcement.map(|()| true).await }
+            Some(_turn) => announcement.map(|()| true).await,
             None => self.announce_out_of_turn(announcement).await,
         }
     }

@@ -221,7 +221,7 @@ impl Adapter {
                 was_clear = now();
             }
         }
-        tracing::info!("GAVEWAY {patience:?}");
+        reached("a rename gave way to the one that had the turn");
         Ok(None)
     }
 
@@ -275,7 +275,6 @@ impl Adapter {
         let answer = self.carry_out_now(opcode, request).await;
         if let Some(reservation) = reservation {
             reservation.answers.update(|count| count + 1);
-            let t = reservation.turn.take(); if let Some(t) = &t { t.note(&format!("{opcode:?}{}", if answer.is_ok() {""} else {"!"})); } reservation.turn.set(t);
             let quiet = name.map_or(QUIET_MAX, |name| reservation.quiet_after(&name, &answer));
             // A caller that is answered soon after a signal is not known to have been killed.
             let limit = if self.interrupts.was_signalled(request) { QUIET_IF_ABSENT } else { QUIET_MAX };
@@ -323,7 +322,7 @@ impl Adapter {
     }
 
     fn reserve(&self, thread: u32, aim: Option<Aim>, turn: Turn, quiet_limit: Duration) {
-        turn.note(&format!("reserved{}", quiet_limit.as_millis()));
+        reached("the turn was reserved for a second try");
         let (requests, answers) = Default::default();
         let reservation = Rc::new(Reservation {
             thread,
