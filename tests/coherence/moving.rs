@@ -843,6 +843,32 @@ fn of_two_moves_that_cross_one_is_sent_back_and_each_has_been_followed_when_it_r
     farm.finish();
 }
 
+#[test]
+fn a_second_try_waits_for_the_turn_through_an_outage_of_the_disk() {
+    const OUTAGE: Duration = Duration::from_secs(40);
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/{first,second} new");
+    let (node, dir) = (farm.node(1), enter(&farm, "old/first"));
+    node.set_failpoints("fuse.follow.begin hold\nfuse.turn.second_try sleep:1");
+    let outcome = thread::scope(|scope| {
+        scope.spawn(|| rename(&farm, "old/first", "new/first"));
+        node.wait_for_failpoint("fuse.follow.begin");
+        let second = scope.spawn(|| sys::rename(node.path("old/second"), node.path("new/second")));
+        node.wait_for_failpoint("fuse.turn.second_try");
+        farm.disk().pause();
+        thread::sleep(OUTAGE);
+        farm.disk().resume();
+        // One that has given up the wait now comes to its rename without the turn, and fails.
+        let resumed = Instant::now();
+        wait_until("it to have failed", || second.is_finished() || resumed.elapsed() > OUTAGE / 10);
+        node.set_failpoints("");
+        second.join().unwrap()
+    });
+    assert_eq!((outcome, path_of(&dir)), (Ok(()), node.path("new/first")));
+    drop(dir);
+    farm.finish();
+}
+
 /// Such a second try ends without a request, and must not keep the turn for as long as its thread lives.
 #[test]
 fn a_move_that_has_lost_its_directory_to_another_says_enoent_and_holds_up_no_later_one() {

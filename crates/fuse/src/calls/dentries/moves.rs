@@ -253,13 +253,15 @@ impl Adapter {
     /// Follows another node's move. False if that node should ask again.
     pub(crate) async fn hear_of_move(self: Rc<Self>, place: Place) -> bool {
         self.moves.note(&place);
-        self.turns.awaited.update(|count| count + 1);
-        let follow = |inode| self.follow(inode, Cause::Moved(Some(place.clone())));
-        join_all(self.strays(place.dir, Some(&place)).iter().map(follow)).await;
-        // In an exchange, the walk to one directory can drop the dentry of the other after that has arrived.
-        let dropped = self.following.dropped_for(place.dir).into_iter().filter_map(|id| self.inode(id).ok());
-        join_all(dropped.map(|inode| self.follow(&inode, Cause::Moved(None)))).await;
-        self.turns.awaited.update(|count| count - 1);
+        let following = async {
+            let follow = |inode| self.follow(inode, Cause::Moved(Some(place.clone())));
+            join_all(self.strays(place.dir, Some(&place)).iter().map(follow)).await;
+            // In an exchange, the walk to one directory can drop the dentry of the other after that has arrived.
+            let dropped =
+                self.following.dropped_for(place.dir).into_iter().filter_map(|id| self.inode(id).ok());
+            join_all(dropped.map(|inode| self.follow(&inode, Cause::Moved(None)))).await;
+        };
+        self.turns.while_awaited(following).await;
         self.following.dropped_for(place.dir).is_empty()
     }
 

@@ -65,15 +65,16 @@ impl Adapter {
             [None, Some(source)] => Repeat { names: [to, from], source, swapped: None },
             [None, None] => return,
         };
-        self.turns.awaited.update(|count| count + 1);
-        failpoint("fuse.repeat.begin").await;
-        let repeat = Rc::new(repeat);
-        for _ in 0..TRIES_MAX {
-            if self.try_to_repeat(&repeat).await != Some(Walk::Thwarted) {
-                break;
+        let repeating = async {
+            failpoint("fuse.repeat.begin").await;
+            let repeat = Rc::new(repeat);
+            for _ in 0..TRIES_MAX {
+                if self.try_to_repeat(&repeat).await != Some(Walk::Thwarted) {
+                    break;
+                }
             }
-        }
-        self.turns.awaited.update(|count| count - 1);
+        };
+        self.turns.while_awaited(repeating).await;
     }
 
     fn is_name(&self, (parent, name): &Name, wanted: &(FileId, Bytes)) -> bool {

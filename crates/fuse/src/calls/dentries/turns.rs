@@ -4,6 +4,7 @@
 //! once would wait for each other. So a rename takes the [`Turn`] before it changes anything.
 //!
 //! 1. Whoever waits for the turn gives up if the one who has it may be waiting for him. He is sent back, and so lets go of his locks.
+//!    Only one unbroken wait suggests that, and only while the node has its lease: without the disk everybody waits.
 //! 2. He waits again at the first request of his second try, which is a check that comes before any lock. From then on the turn is
 //!    *reserved* for him, until his call ends. The same goes for a rename that is sent back for another reason, since the kernel
 //!    makes no third try.
@@ -19,7 +20,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, failpoint, now, pause_for, reached, sleep, spawn, timeout};
+use allmend_env::{Instant, failpoint, now, reached, sleep, spawn, timeout};
 use allmend_fs::{Rename, Turn};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
@@ -55,6 +56,9 @@ const RESERVED_MAX: Duration = Duration::from_secs(60);
 const REQUESTS_MAX: u32 = 512;
 const POLL: Duration = Duration::from_millis(2);
 
+/// Patience is spent in so many steps. An outage of the disk costs one.
+const STEPS: u32 = 5;
+
 /// How often a wait for the turn looks whether it is still wanted.
 const WANTED_POLL: Duration = Duration::from_millis(10);
 
@@ -63,8 +67,8 @@ pub struct Turns {
     /// The threads whose next request begins a second try.
     sent_back: RefCell<FxHashMap<u32, SentBack>>,
     reserved: RefCell<Option<Rc<Reservation>>>,
-    /// The moves of other nodes that wait for this one to follow.
-    pub awaited: Cell<usize>,
+    /// When each move of another node began to wait for this one to follow, the earliest first.
+    awaited: RefCell<Vec<Instant>>,
     /// Whether rule 5 is in force.
     is_paused: Cell<bool>,
 }
@@ -80,6 +84,7 @@ type SentBack = (Instant, Option<Aim>, bool);
 
 struct Reservation {
     thread: u32,
+    since: Instant,
     aim: Option<Aim>,
     turn: Cell<Option<Turn>>,
     /// How many requests of the thread have come since, and how many of those have been answered.
@@ -113,6 +118,26 @@ impl Reservation {
 }
 
 impl Turns {
+    /// Runs `following`, for which another node's move waits.
+    pub async fn while_awaited<T>(&self, following: impl Future<Output = T>) -> T {
+        let began = now();
+        self.awaited.borrow_mut().push(began);
+        let outcome = following.await;
+        let mut awaited = self.awaited.borrow_mut();
+        awaited.iter().position(|it| *it == began).map(|index| awaited.remove(index));
+        outcome
+    }
+
+    pub fn moves_awaited(&self) -> usize {
+        self.awaited.borrow().len()
+    }
+
+    /// Since when whoever has the turn may be waiting for this kernel.
+    fn needed_since(&self) -> Option<Instant> {
+        let reserved = self.reserved.borrow().as_ref().map(|it| it.since);
+        self.awaited.borrow().first().copied().into_iter().chain(reserved).min()
+    }
+
     /// Whether the requests of `thread` must go through [`Adapter::in_second_try`].
     pub fn concern(&self, thread: u32) -> bool {
         self.reserved_for(thread).is_some() || self.sent_back.borrow().contains_key(&thread)
@@ -212,17 +237,28 @@ impl Adapter {
 
     /// Waits for the turn, unless whoever has it waits for this kernel during all of some `patience`.
     async fn turn_unless_in_the_way(&self, patience: Duration) -> Result<Option<Turn>, Errno> {
-        let (mut taking, mut was_clear) = (pin!(self.fs.turn_to_move()), now());
-        while was_clear.elapsed() <= patience {
-            if let Ok(turn) = timeout(patience / 5, &mut taking).await {
-                return turn.map(Some).map_err(errno);
+        let in_the_way = async {
+            let (mut since, mut steps) = (self.turns.needed_since(), 0);
+            while steps < STEPS {
+                self.sleep_with_lease(patience / STEPS).await;
+                let before = std::mem::replace(&mut since, self.turns.needed_since());
+                steps = if since.is_some() && since == before { steps + 1 } else { 0 };
             }
-            if self.turns.awaited.get() == 0 && self.turns.reserved.borrow().is_none() {
-                was_clear = now();
+        };
+        tokio::select! {
+            biased;
+            turn = self.fs.turn_to_move() => turn.map(Some).map_err(errno),
+            () = in_the_way => {
+                reached("a rename gave way to the one that had the turn");
+                Ok(None)
             }
         }
-        reached("a rename gave way to the one that had the turn");
-        Ok(None)
+    }
+
+    /// Sleeps for `time`, and then for as long as the node has no lease.
+    async fn sleep_with_lease(&self, time: Duration) {
+        sleep(time).await;
+        _ = self.fs.cluster().lease().await;
     }
 
     /// Rule 2, for a rename that is being sent back, and that has come by way of `dir`.
@@ -326,6 +362,7 @@ impl Adapter {
         let (requests, answers) = Default::default();
         let reservation = Rc::new(Reservation {
             thread,
+            since: now(),
             aim,
             turn: Some(turn).into(),
             requests,
@@ -337,7 +374,16 @@ impl Adapter {
         let this = self.this.upgrade().expect("it is in use");
         spawn(async move {
             failpoint("fuse.turn.reserved").await;
-            pause_for(RESERVED_MAX, this.outlast_call(&reservation)).await;
+            let limit = async {
+                for _ in 0..STEPS {
+                    this.sleep_with_lease(RESERVED_MAX / STEPS).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = this.outlast_call(&reservation) => {}
+                () = limit => {}
+            }
             this.turns.reserved.borrow_mut().take_if(|it| Rc::ptr_eq(it, &reservation));
             if reservation.turn.take().is_some() && !this.turns.concern(thread) {
                 this.retries.end(thread);
