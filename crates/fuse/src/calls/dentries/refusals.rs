@@ -87,7 +87,9 @@ impl Adapter {
             return Ok(true);
         }
         reached("a rename was kept from being judged by two moments");
-        self.expect_second_try(request, source.0, Some((source.clone(), None)), file.is_directory());
+        // If this may be the target, its absence does not show that the call has lost its file.
+        let aim = (!are_alike).then(|| (source.clone(), None));
+        self.expect_second_try(request, source.0, aim, file.is_directory());
         Err(match are_alike {
             true => self.retries.send_back(request, target, std::iter::empty()),
             false => self.second_try([source, target], request),
