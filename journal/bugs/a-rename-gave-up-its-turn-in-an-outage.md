@@ -8,6 +8,7 @@ Those 30 s were real time, so an outage used them up. And the node looked only e
 **Fix** (`fuse/src/calls/dentries/turns.rs`). Only one unbroken wait counts, and an outage counts as a fifth of the patience, however long it is. It costs nothing.
 
 **Test.** `a_second_try_waits_for_the_turn_through_an_outage_of_the_disk`, which fails without the fix. The sampling was found by reading, and has no test of its own.
+Its first form also demanded the other directory's new path at once, and failed 1 of 50 runs on starved cores: the follower had been suspected, which is [the known old path of a silent node](getcwd-on-a-paused-node-shows-the-old-path.md). It now waits for that path.
 
 ## A target that was taken for the source
 

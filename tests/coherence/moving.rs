@@ -889,7 +889,9 @@ fn a_second_try_waits_for_the_turn_through_an_outage_of_the_disk() {
         node.set_failpoints("");
         second.join().unwrap()
     });
-    assert_eq!((outcome, path_of(&dir)), (Ok(()), node.path("new/first")));
+    assert_eq!(outcome, Ok(()));
+    // A rename does not wait for a node that is suspected, as a starved one can be just after an outage.
+    wait_until("it to follow", || path_of(&dir) == node.path("new/first"));
     drop(dir);
     farm.finish();
 }
