@@ -76,6 +76,9 @@ impl Timing {
     /// The longest lease that a heartbeat states, however slow the disk.
     pub const LEASE_MAX: Duration = Duration::from_secs(10);
 
+    /// No overload delays a fence beyond this, so that a dead node is still recovered within 30 s.
+    pub const CAP: Duration = Duration::from_secs(20);
+
     /// How much longer the others wait. It covers clocks whose rates differ by up to 2%, the
     /// kernel's rounding of timeouts, and a timeout that the kernel starts late.
     pub const LEASE_MARGIN: Duration = Duration::from_millis(200);

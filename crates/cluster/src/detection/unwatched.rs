@@ -11,6 +11,7 @@ use allmend_format::NodeId;
 use allmend_format::slot::Writer;
 
 use crate::detection::stranded::Stranding;
+use crate::detection::verdict::Evidence;
 use crate::liveness::registrant::Registrant;
 use crate::liveness::silence::{Port, Silence};
 use crate::sectors::slots::Reading;
@@ -32,7 +33,7 @@ pub(crate) async fn find_dead(
     let (mut silence, mut beats, mut answered) = (Silence::new(me), 0, None);
     let stranding = Rc::new(Stranding::default());
     while beats < BEATS_OF_THE_LIVING {
-        let began = me.clock.now();
+        let began = me.clock.moment();
         match me.pulse(writer).await? {
             Some(other) if writer.node.is_none() && other.key != writer.key => {}
             pulse => beats += u32::from(silence.observe(me, &pulse)),
@@ -60,7 +61,10 @@ pub(crate) async fn find_dead(
                 stranding.clone().ask(me, node, own_address.map(|own| own.ip())).await;
             }
         }
-        if silence.length() >= port.patience(me, &silence) || stranding.is_hopeless(me) {
+        if port != Port::Refuses && silence.length() >= me.timing.fence_after / 3 {
+            me.look_for_strain().await?;
+        }
+        if Evidence::new(me, &silence, port).time_left().is_zero() || stranding.is_hopeless(me) {
             return Ok(Some(silence));
         }
         me.next_tick().await;

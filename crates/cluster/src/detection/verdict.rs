@@ -1,16 +1,18 @@
-//! When a suspect counts as dead: one pure function, from what its guardian has observed to a verdict.
+//! When a writer counts as dead. Every judge goes by [`Evidence::time_left`], be it a guardian, a joiner or a tool.
 //!
-//! | its port | and it                                         | is fenced when its heartbeat has stood still for |
-//! |----------|------------------------------------------------|--------------------------------------------------|
-//! | refuses  |                                                | its lease                                        |
-//! | silent   | will rejoin, and fell silent everywhere at once | what it has stated, in calm times, unless its watchdog vouches for it |
-//! | silent   | is dark, and somebody is waiting for it        | half of `fence_after`                            |
-//! | silent   |                                                | `fence_after`                                    |
-//! | answers  | has one way to the disk                        | twice `fence_after`                              |
-//! | answers  | has several                                    | `failover`, unless it is stranded                |
+//! **Its heartbeat has stood still for its usual time, and for seven times the strain. But nobody waits beyond the cap.**
 //!
-//! A guardian that may be cut off itself waits for the survey. Unrest stretches all but the first. Nothing here bears on safety: fencing a live node costs that node its mount, or
-//! some of its jobs, and never a wrong answer.
+//! | its port | and it                                          | its usual time                                        |
+//! |----------|-------------------------------------------------|-------------------------------------------------------|
+//! | refuses  |                                                 | its lease, and no strain counts                       |
+//! | silent   | will rejoin, and fell silent everywhere at once | what it has stated, if it is calm and nobody vouches  |
+//! | silent   | is dark, and somebody is waiting for it         | half of `fence_after`                                 |
+//! | silent   |                                                 | `fence_after`                                         |
+//! | answers  | has one way to the disk                         | twice `fence_after`; with any strain, the cap         |
+//! | answers  | has several                                     | `failover`, unless it is stranded                     |
+//!
+//! Only a guardian knows of the second and the third row. One that may be cut off itself waits for the survey. Nothing here bears on
+//! safety: fencing a live node costs that node its mount, or some of its jobs, and never a wrong answer.
 
 use std::time::Duration;
 
@@ -18,30 +20,57 @@ use allmend_format::view::State;
 
 use crate::Timing;
 use crate::detection::vouching::Word;
-use crate::liveness::silence::Port;
+use crate::liveness::clock::Age;
+use crate::liveness::registrant::Registrant;
+use crate::liveness::silence::{Port, Silence};
 
-/// No unrest delays the fence of a silent node beyond this, so that a dead one is still recovered within 30 s.
-const STRETCHED_MAX: Duration = Duration::from_secs(24);
+/// The next stall may be far longer than the last.
+const PATIENCE_PER_STRAIN: u32 = 7;
 
-/// What a guardian knows of one ward. All times are on the watch clock.
-#[derive(Clone, Copy)]
+/// What any judge knows of one silence.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Evidence {
+    /// For how long the heartbeat is known to have stood still.
+    pub silence: Age,
+    pub port: Port,
+    /// Its usual time.
+    pub usual: Duration,
+    /// See `strain`.
+    pub strain: Duration,
+    /// For the judge. A new login can then take many seconds.
+    pub is_disk_slow: bool,
+}
+
+impl Evidence {
+    pub fn new(me: &Registrant, silence: &Silence, port: Port) -> Self {
+        let (usual, is_disk_slow) = (port.patience(me, silence), me.terms.is_disk_slow());
+        Self { silence: silence.age(), port, usual, strain: me.strain(), is_disk_slow }
+    }
+
+    /// How much longer the silence must last. Zero means dead.
+    pub fn time_left(&self) -> Duration {
+        let for_strain = match self.port {
+            Port::Refuses => Duration::ZERO,
+            Port::Answers if self.is_disk_slow || !self.strain.is_zero() => Timing::CAP,
+            _ => (self.strain * PATIENCE_PER_STRAIN).min(Timing::CAP),
+        };
+        // A failover, or a raised `fence_after`, outlasts the cap.
+        let limit = Timing::CAP.max(self.usual * 2);
+        self.silence.left_of(self.usual, limit).max(for_strain.saturating_sub(self.silence.working))
+    }
+}
+
+/// What a guardian knows of one ward. Times are on the watch clock.
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Observations {
     pub state: Option<State>,
-    /// For how long its heartbeat is known to have stood still.
-    pub silence: Duration,
-    pub port: Port,
-    /// What [`Port::patience`] allows it.
-    pub usual_patience: Duration,
-    /// What it has asked for instead, because it will rejoin.
+    pub evidence: Evidence,
+    /// What it has asked for, because it will rejoin, or more if the guardian's own heartbeats have been late.
     pub stated_patience: Option<Duration>,
-    /// The least that anybody gets, given how late the guardian's own heartbeats have been.
-    pub fair_patience: Duration,
     /// For how long nothing has come from it over the network. `None` if nothing ever has.
     pub unheard: Option<Duration>,
     /// For how long it has owed an acknowledgement.
     pub unanswered: Duration,
-    /// While the disk is slow for the guardian too: the same silence, in real time.
-    pub on_slow_disk_for: Option<Duration>,
     pub is_surveying: bool,
     /// The guardian may be the one that is cut off.
     pub lacks_majority: bool,
@@ -52,8 +81,6 @@ pub(crate) struct Observations {
     pub lags: bool,
     pub is_stranded: bool,
     pub word: Word,
-    /// See `unrest`.
-    pub stretch: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,38 +111,28 @@ pub(crate) fn judge(seen: &Observations, timing: &Timing) -> Verdict {
         Some(State::Suspect | State::Void) if !seen.lacks_majority => {}
         _ => return Verdict::Open,
     }
-    let is_calm = seen.stretch == 1.0;
+    let (evidence, is_calm) = (seen.evidence, seen.evidence.strain.is_zero());
     if seen.lags && is_calm {
         return Verdict::Dead(Cause::Lags);
     }
     if seen.is_stranded {
         return Verdict::Dead(Cause::Stranded);
     }
-    let stretched = |time: Duration| time.mul_f64(seen.stretch).min(STRETCHED_MAX).max(time);
     // A new guardian may know the heartbeat from a sweep, and have only just begun to ask.
-    let of_silent_port = |patience: Duration, asked: Duration| {
-        patience.saturating_sub(seen.silence).max(asked.saturating_sub(seen.unanswered))
+    let if_silent = |usual: Duration| {
+        let left = Evidence { port: Port::Silent, usual, ..evidence }.time_left();
+        left.max((usual / 3).saturating_sub(seen.unanswered))
     };
-    let fence_after = timing.fence_after.max(seen.stated_patience.unwrap_or_default());
-    let usual = match seen.port {
-        Port::Refuses => seen.usual_patience.saturating_sub(seen.silence),
-        Port::Answers => {
-            // On an overloaded disk a new login can take many seconds.
-            let for_a_login = seen.on_slow_disk_for.map(|time| STRETCHED_MAX.saturating_sub(time));
-            let patience = seen.usual_patience.max(fence_after.mul_f64(seen.stretch) * 2);
-            patience.saturating_sub(seen.silence).max(for_a_login.unwrap_or_default())
-        }
-        Port::Silent => of_silent_port(stretched(fence_after), stretched(fence_after) / 3),
-    };
-    let dark = seen.is_dark_and_awaited.then(|| stretched(fence_after / 2).saturating_sub(seen.silence));
+    let usual = if evidence.port == Port::Silent { if_silent(evidence.usual) } else { evidence.time_left() };
+    let half = timing.fence_after.max(seen.stated_patience.unwrap_or_default()) / 2;
+    let dark = seen
+        .is_dark_and_awaited
+        .then(|| Evidence { port: Port::Silent, usual: half, ..evidence }.time_left());
     let short = seen.stated_patience.filter(|_| is_calm && fell_silent_at_once(seen, timing));
-    let short = short.map(|stated| stated.max(seen.fair_patience)).and_then(|patience| {
-        let for_watchdog = match seen.word {
-            Word::Nothing => Duration::ZERO,
-            Word::Awaited(time) => (patience / 3).saturating_sub(time),
-            Word::Vouches => return None,
-        };
-        Some(of_silent_port(patience, patience / 3).max(for_watchdog))
+    let short = short.and_then(|patience| match seen.word {
+        Word::Nothing => Some(if_silent(patience)),
+        Word::Awaited(time) => Some(if_silent(patience).max((patience / 3).saturating_sub(time))),
+        Word::Vouches => None,
     });
 
     let waits = [(Some(usual), Cause::Silent), (dark, Cause::Dark), (short, Cause::Rejoins)];
@@ -129,7 +146,9 @@ pub(crate) fn judge(seen: &Observations, timing: &Timing) -> Verdict {
 /// Whether the ward stopped talking when it stopped beating. One that talked on is having trouble with the disk, and must
 /// not lose the patience of a failover by one late answer.
 fn fell_silent_at_once(seen: &Observations, timing: &Timing) -> bool {
-    seen.unheard.is_none_or(|unheard| unheard >= timing.beat * 2 && unheard + timing.beat * 2 > seen.silence)
+    seen.unheard.is_none_or(|unheard| {
+        unheard >= timing.beat * 2 && unheard + timing.beat * 2 > seen.evidence.silence.watch
+    })
 }
 
 #[cfg(test)]
@@ -140,17 +159,18 @@ mod tests {
         Duration::from_millis(count)
     }
 
+    const fn silent_for(time_ms: u64, port: Port, usual_ms: u64) -> Evidence {
+        let silence = Age { watch: ms(time_ms), working: ms(time_ms) };
+        Evidence { silence, port, usual: ms(usual_ms), strain: Duration::ZERO, is_disk_slow: false }
+    }
+
     /// A node that will rejoin, and has been paused for 350 ms.
     const PAUSED: Observations = Observations {
         state: Some(State::Suspect),
-        silence: ms(350),
-        port: Port::Answers,
-        usual_patience: ms(6000),
+        evidence: silent_for(350, Port::Answers, 6000),
         stated_patience: Some(ms(350)),
-        fair_patience: ms(20),
         unheard: Some(ms(300)),
         unanswered: ms(200),
-        on_slow_disk_for: None,
         is_surveying: false,
         lacks_majority: false,
         has_fencer: false,
@@ -158,7 +178,6 @@ mod tests {
         lags: false,
         is_stranded: false,
         word: Word::Nothing,
-        stretch: 1.0,
     };
 
     fn verdict(seen: Observations) -> Verdict {
@@ -168,29 +187,48 @@ mod tests {
     #[test]
     fn only_a_node_that_has_asked_for_it_is_fenced_early() {
         assert_eq!(verdict(PAUSED), Verdict::Dead(Cause::Rejoins));
-        assert_eq!(verdict(Observations { silence: ms(320), ..PAUSED }), Verdict::Due(ms(30)));
+        assert_eq!(
+            verdict(Observations { evidence: silent_for(320, Port::Answers, 6000), ..PAUSED }),
+            Verdict::Due(ms(30))
+        );
         assert_eq!(verdict(Observations { stated_patience: None, ..PAUSED }), Verdict::Due(ms(5650)));
-        assert_eq!(verdict(Observations { fair_patience: ms(900), ..PAUSED }), Verdict::Due(ms(550)));
+        assert_eq!(verdict(Observations { stated_patience: Some(ms(900)), ..PAUSED }), Verdict::Due(ms(550)));
     }
 
     #[test]
     fn nor_is_it_if_it_answers_has_answered_without_the_disk_or_has_hardly_been_asked() {
         assert_eq!(verdict(Observations { unheard: Some(ms(50)), ..PAUSED }), Verdict::Due(ms(5650)));
-        assert_eq!(verdict(Observations { silence: ms(2000), ..PAUSED }), Verdict::Due(ms(4000)));
+        assert_eq!(
+            verdict(Observations { evidence: silent_for(2000, Port::Answers, 6000), ..PAUSED }),
+            Verdict::Due(ms(4000))
+        );
         assert!(matches!(verdict(Observations { unanswered: ms(10), ..PAUSED }), Verdict::Due(_)));
     }
 
     #[test]
-    fn unrest_ends_early_fences_and_delays_the_rest_but_not_that_of_a_process_that_has_ended() {
-        let restless = Observations { stretch: 2.0, ..PAUSED };
-        assert_eq!(verdict(restless), Verdict::Due(ms(11_650)));
-        let overloaded = Observations { stretch: 16.0, ..PAUSED };
-        assert_eq!(verdict(overloaded), Verdict::Due(ms(95_650)));
+    fn strain_ends_early_fences_and_delays_the_rest_but_not_that_of_a_process_that_has_ended() {
+        let strained = |strain_ms, port, usual_ms| {
+            let evidence = Evidence { strain: ms(strain_ms), ..silent_for(350, port, usual_ms) };
+            verdict(Observations { evidence, ..PAUSED })
+        };
+        assert_eq!(strained(100, Port::Silent, 3000), Verdict::Due(ms(2650)));
+        assert_eq!(strained(1000, Port::Silent, 3000), Verdict::Due(ms(6650)));
+        assert_eq!(strained(5000, Port::Silent, 3000), Verdict::Due(Timing::CAP - ms(350)));
+        assert_eq!(strained(100, Port::Answers, 6000), Verdict::Due(Timing::CAP - ms(350)));
+        assert_eq!(strained(5000, Port::Refuses, 250), Verdict::Dead(Cause::Silent));
+    }
+
+    #[test]
+    fn the_cap_ends_every_wait_but_that_for_a_failover_however_slow_the_watch_clock() {
+        let left = |port, usual_ms| {
+            let silence = Age { watch: ms(100), working: Timing::CAP };
+            Evidence { silence, strain: ms(60_000), is_disk_slow: true, ..silent_for(0, port, usual_ms) }
+                .time_left()
+        };
         assert_eq!(
-            verdict(Observations { port: Port::Silent, ..overloaded }),
-            Verdict::Due(STRETCHED_MAX - ms(350))
+            [left(Port::Refuses, 500), left(Port::Silent, 3000), left(Port::Answers, 6000)],
+            [ms(0); 3]
         );
-        let ended = Observations { port: Port::Refuses, usual_patience: ms(250), ..restless };
-        assert_eq!(verdict(ended), Verdict::Dead(Cause::Silent));
+        assert_eq!(left(Port::Answers, 90_000), ms(89_900));
     }
 }

@@ -23,7 +23,7 @@ pub fn question_of_life(token: [u8; 16]) -> [u8; 16] {
 }
 
 /// What a watchdog has said.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) enum Word {
     /// There is none to ask, or it does not vouch.
     #[default]

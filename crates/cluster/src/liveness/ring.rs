@@ -9,9 +9,10 @@ use allmend_format::view::{Roster, State};
 
 const WATCHERS: usize = 2;
 const NEARBY: usize = 6;
+const COVERED_MAX: usize = 16;
 
 /// One member's neighbours and recovery tasks in one view.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Ring {
     /// The number of that view.
     pub view: u64,
@@ -24,6 +25,8 @@ pub(crate) struct Ring {
     /// The suspects that it must fence and recover if they turn out to be dead. Each suspect has one such
     /// *guardian*: the last trusted member before it on the ring.
     pub wards: Vec<NodeId>,
+    /// See [`Self::covering`].
+    pub covered: Vec<NodeId>,
     /// The members whose leases are void.
     pub void: Vec<NodeId>,
     /// Whether it is the first trusted member, which does the chores that one does for all.
@@ -36,8 +39,7 @@ impl Ring {
         if !roster.trusts(me) {
             return Self { view, ..Self::default() };
         }
-        let mut others: Vec<_> = roster.members().filter(|(node, _)| *node != me).collect();
-        others.sort_unstable_by_key(|(node, _)| position(*node).wrapping_sub(position(me)));
+        let others = after(roster, me);
         let trusted = || others.iter().filter(|(_, state)| state.is_trusted()).map(|(node, _)| *node);
         Self {
             view,
@@ -49,9 +51,25 @@ impl Ring {
                 .take_while(|(_, state)| !state.is_trusted())
                 .map(|(node, _)| *node)
                 .collect(),
+            covered: Vec::new(),
             void: others.iter().filter(|(_, state)| *state == State::Void).map(|(node, _)| *node).collect(),
             is_first: trusted().all(|node| me < node),
         }
+    }
+
+    /// The same for a member that stands in for the slow ones after it. Their wards are its own too, and it reads the heartbeats
+    /// up to the next that is not slow.
+    pub fn covering(mut self, roster: &Roster, me: NodeId, is_slow: impl Fn(NodeId) -> bool) -> Self {
+        if !roster.trusts(me) {
+            return self;
+        }
+        for (node, state) in after(roster, me).into_iter().skip(self.wards.len()).take(COVERED_MAX) {
+            if state.is_trusted() { &mut self.covered } else { &mut self.wards }.push(node);
+            if state.is_trusted() && !is_slow(node) {
+                break;
+            }
+        }
+        self
     }
 }
 
@@ -59,6 +77,19 @@ impl Ring {
 pub(crate) fn guardian_of(roster: &Roster, suspect: NodeId) -> Option<NodeId> {
     let trusted = roster.members().filter(|(_, state)| state.is_trusted()).map(|(node, _)| node);
     trusted.min_by_key(|node| position(suspect).wrapping_sub(position(*node)))
+}
+
+/// The first `count` suspects after `me` on the ring.
+pub(crate) fn next_suspects(roster: &Roster, me: NodeId, count: usize) -> Vec<NodeId> {
+    let suspects = after(roster, me).into_iter().filter(|(_, state)| state.is_suspected());
+    suspects.map(|(node, _)| node).take(count).collect()
+}
+
+/// The other members, in their order on the ring.
+fn after(roster: &Roster, me: NodeId) -> Vec<(NodeId, State)> {
+    let mut others: Vec<_> = roster.members().filter(|(node, _)| *node != me).collect();
+    others.sort_unstable_by_key(|(node, _)| position(*node).wrapping_sub(position(me)));
+    others
 }
 
 /// Where `node` is on the ring. Multiplying by the golden ratio puts consecutive slots as far apart as can

@@ -42,9 +42,8 @@ const IDLE_BUFFER_BYTES: usize = 4 << 10;
 
 /// Connects to `address`. TCP repeats a lost first packet only after a second, and by then a node that rejoins has been evicted.
 /// So other calls are made beside the first, one at a time, and each gets twice as long as the last.
-async fn open(address: SocketAddr, source: Option<IpAddr>) -> io::Result<Stream> {
+async fn open(address: SocketAddr, source: Option<IpAddr>, mut patience: Duration) -> io::Result<Stream> {
     let others = async {
-        let mut patience = SECOND_CALL_AFTER;
         sleep(patience).await;
         loop {
             if let Ok(outcome) = timeout(patience, net::connect(address, source)).await {
@@ -78,7 +77,7 @@ impl Peers {
     /// Finds out who has called, and gives the connection to a task of its own or drops it.
     async fn greet(self: &Rc<Self>, mut stream: Stream, from: SocketAddr) {
         let shake = handshake::answer(&mut stream, &self.me.superblock, self.hello(), self.me.key);
-        match timeout(HANDSHAKE_TIMEOUT, shake).await {
+        match timeout(self.me.time_for_a_call(HANDSHAKE_TIMEOUT), shake).await {
             Ok(Ok(Answered { peer: VISITOR, .. })) => {
                 self.me.spawn(self.clone(), async move |peers| drop(peers.receive_visitor(stream).await));
             }
@@ -143,11 +142,12 @@ impl Peers {
         };
         link.borrow_mut().tenant = Some((address, key));
         let timed_out = |_| io::Error::from(ErrorKind::TimedOut);
-        let mut stream =
-            timeout(STALL, open(address, self.source_for(address))).await.map_err(timed_out)??;
+        let opening = open(address, self.source_for(address), self.me.time_for_a_call(SECOND_CALL_AFTER));
+        let mut stream = timeout(self.me.time_for_a_call(STALL), opening).await.map_err(timed_out)??;
         let keys = Keys { caller: self.me.key, answerer: key };
         let shake = handshake::call(&mut stream, &self.me.superblock, self.hello(), peer, Some(keys));
-        let protocol = timeout(HANDSHAKE_TIMEOUT, shake).await.map_err(timed_out)??;
+        let protocol =
+            timeout(self.me.time_for_a_call(HANDSHAKE_TIMEOUT), shake).await.map_err(timed_out)??;
         link.borrow_mut().protocol = Some(protocol);
         link.borrow_mut().last_heard = Some(self.me.clock.now());
         Ok(stream)

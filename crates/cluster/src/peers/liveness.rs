@@ -58,12 +58,13 @@ impl Peers {
     /// connections that have stalled.
     fn tend_links(self: &Rc<Self>) -> Pace {
         let (time, mut pace) = (self.me.clock.now(), Pace::Idle);
+        let stall = self.me.time_for_a_call(STALL);
         self.tended.borrow_mut().retain(|(peer, link)| {
             if link.borrow().sequence.owes_acknowledgement() {
                 link.borrow_mut().nudge();
             }
             link.borrow_mut().probe_if_in_doubt(time);
-            if self.wait_on(&link.borrow()) >= STALL && link.borrow().connection_age() >= Some(STALL) {
+            if self.wait_on(&link.borrow()) >= stall && link.borrow().connection_age() >= Some(stall) {
                 self.dial(*peer, link);
             }
             if link.borrow().is_unsettled() {

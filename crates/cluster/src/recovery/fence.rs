@@ -159,7 +159,7 @@ async fn await_fencer(me: &Registrant, node: NodeId, fencers: Fencers) -> Result
         _ => Ok(None),
     };
     let (began, mut last) = (me.clock.now(), look().await?);
-    while !await_record(me, node, RECORD_PATIENCE).await? {
+    while !await_record(me, node, RECORD_PATIENCE.mul_f64(me.stretch().sqrt())).await? {
         let before = std::mem::replace(&mut last, look().await?);
         if last.is_none() || last == before || me.clock.since(began) >= LIVE_FENCER_PATIENCE {
             return Ok(false);

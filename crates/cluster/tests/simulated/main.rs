@@ -25,6 +25,7 @@ mod recovery;
 mod slowness;
 mod status;
 mod surveys;
+mod sweep;
 mod tenant;
 mod terms;
 mod unproved_fences;

@@ -13,8 +13,9 @@ use allmend_format::view::{CHANGES_MAX, Roster, State};
 use allmend_format::{NodeId, Slot};
 
 use super::sides::Links;
-use super::{JUDGE_PATIENCE, candidates, report_in, survey_time};
+use super::{JUDGE_PATIENCE, LENGTH_MAX, candidates, report_in, survey_time};
 use crate::cluster::Node;
+use crate::liveness::clock::Moment;
 use crate::liveness::silence::Silence;
 use crate::liveness::terms::patience_for;
 use crate::{Result, Timing};
@@ -47,11 +48,11 @@ pub(crate) async fn judge_surveys(node: Rc<Node>) {
             {
                 tracing::debug!("cannot judge the survey: {error}");
             }
-            let is_young = node.me.clock.since(judge.began) < timing.partition_after / 2;
+            let is_young = node.me.clock.since(judge.began.watch) < timing.partition_after / 2;
             sleep(if is_young { timing.tick() / 3 } else { timing.beat }).await;
         }
         let Judge { began, late_links, .. } = judge;
-        history.push((began, late_links));
+        history.push((began.watch, late_links));
     }
 }
 
@@ -69,8 +70,8 @@ struct Judge<'a> {
     node: &'a Node,
     survey: u64,
     history: &'a History,
-    began: Duration,
-    first_look: Option<Duration>,
+    began: Moment,
+    first_look: Option<Moment>,
     silences: BTreeMap<NodeId, Silence>,
     /// How many heartbeats each has written since it last stood still for longer than a lease allows.
     beats: BTreeMap<NodeId, u32>,
@@ -83,7 +84,7 @@ struct Judge<'a> {
 
 impl<'a> Judge<'a> {
     fn new(node: &'a Node, survey: u64, history: &'a History) -> Self {
-        let began = node.me.clock.now();
+        let began = node.me.clock.moment();
         let (silences, beats, late_links) = Default::default();
         Self {
             node,
@@ -95,7 +96,7 @@ impl<'a> Judge<'a> {
 
             first_look: None,
             evidence: (0, 0),
-            evidence_since: began,
+            evidence_since: began.watch,
             late_links,
         }
     }
@@ -110,22 +111,24 @@ impl<'a> Judge<'a> {
         let before = roster.members().take_while(|(other, _)| other < id);
         let length = survey_time(self.node, roster.members().count());
         // A survey that goes well takes up to one and a half of its lengths.
-        let turns = (me.clock.since(self.began).div_duration_f64(length / 2) as usize).saturating_sub(2);
+        let turns =
+            (me.clock.since(self.began.watch).div_duration_f64(length / 2) as usize).saturating_sub(2);
         roster.trusts(*id) && before.filter(|(_, state)| state.is_trusted()).nth(turns).is_none()
     }
 
     /// Reads the reports, and gives the verdict if it is time.
     async fn deliberate(&mut self) -> Result<()> {
-        let Node { me, unrest, .. } = self.node;
+        let me = &self.node.me;
         let roster = me.views.roster();
         let candidates = candidates(&roster);
         let mut reports = self.read_reports(&candidates).await?;
-        let first_look = *self.first_look.get_or_insert(me.clock.now());
+        let first_look = *self.first_look.get_or_insert(me.clock.moment());
         let evidence = (reports.len(), reports.values().map(|report| report.heard.len()).sum());
         if evidence != self.evidence {
             (self.evidence, self.evidence_since) = (evidence, me.clock.now());
         }
-        if me.clock.since(self.began) >= me.timing.suspect_after.mul_f64(unrest.stretch()) + me.timing.beat {
+        if me.clock.since(self.began.watch) >= me.timing.suspect_after.mul_f64(me.stretch()) + me.timing.beat
+        {
             for (NodeId { slot, .. }, report) in &reports {
                 self.late_links
                     .extend(report.unheard.iter().map(|other| [*slot.min(other), *slot.max(other)]));
@@ -147,11 +150,12 @@ impl<'a> Judge<'a> {
         // who do not report are dead or paused, and `watch` will soon have dealt with them.
         let is_final = |node: &NodeId| reports.get(node).is_some_and(|it| it.maturity == Maturity::Final);
         let is_settled =
-            me.clock.since(self.evidence_since) >= (me.timing.partition_after / 2).mul_f64(unrest.stretch());
+            me.clock.since(self.evidence_since) >= (me.timing.partition_after / 2).mul_f64(me.stretch());
         // One who has joined in late must watch for long enough to tell the slow from the paused.
         let length = survey_time(self.node, candidates.len());
-        let is_late = me.clock.since(self.began) >= length * JUDGE_PATIENCE
-            && me.clock.since(first_look) >= length * (JUDGE_PATIENCE - 1);
+        let has_waited =
+            |since, lengths| me.clock.age(since).left_of(length * lengths, LENGTH_MAX * lengths).is_zero();
+        let is_late = has_waited(self.began, JUDGE_PATIENCE) && has_waited(first_look, JUDGE_PATIENCE - 1);
         if !(is_late || (is_settled && candidates.iter().all(is_final))) {
             return Ok(());
         }
@@ -178,9 +182,9 @@ impl<'a> Judge<'a> {
 
     /// Those who are cut off from most of the members, if every one of them may be evicted now.
     fn early_losers(&self, roster: &Roster, candidates: &[NodeId], reports: &Reports) -> Option<Vec<NodeId>> {
-        let Node { me, unrest, .. } = self.node;
+        let me = &self.node.me;
         // The cut is about as old as a suspicion when the survey opens.
-        let age = me.clock.since(self.began) + me.timing.suspect_after;
+        let age = me.clock.since(self.began.watch) + me.timing.suspect_after;
         let may_go = |node: &NodeId| {
             let patience = self.silences[node].stated_patience();
             reports.get(node).is_some_and(|report| report.maturity >= Maturity::Early)
@@ -188,7 +192,7 @@ impl<'a> Judge<'a> {
                     age >= patience.max(patience_for(&me.timing, me.clock.lateness()))
                 })
         };
-        if unrest.stretch() > 1.0 || !candidates.iter().any(may_go) {
+        if !me.is_calm() || !candidates.iter().any(may_go) {
             return None;
         }
         // A judge who has only just begun to look cannot yet tell a report from one that a dead node has left behind.
@@ -210,8 +214,8 @@ impl<'a> Judge<'a> {
 
     /// The reports of those candidates that are beating.
     async fn read_reports(&mut self, candidates: &[NodeId]) -> Result<Reports> {
-        let Node { me, unrest, .. } = self.node;
-        let began = me.clock.now();
+        let me = &self.node.me;
+        let began = me.clock.moment();
         let pulses = me.pulses(candidates).await?;
         let report = |node: &NodeId| {
             let silence = self.silences.entry(*node).or_insert_with(|| Silence::new(me));
@@ -222,7 +226,7 @@ impl<'a> Judge<'a> {
                 *beats = 0;
             }
             let report = report_in(pulses[&node.slot].as_ref()?, *node, self.survey, candidates)?;
-            (silence.length() < me.timing.suspect_after.mul_f64(unrest.stretch())).then_some((*node, report))
+            (silence.length() < me.timing.suspect_after.mul_f64(me.stretch())).then_some((*node, report))
         };
         Ok(candidates.iter().filter_map(report).collect())
     }

@@ -30,6 +30,7 @@ use allmend_format::view::{Roster, State};
 pub(crate) use judge::judge_surveys;
 pub(crate) use report::take_part_in_surveys;
 
+use crate::Timing;
 use crate::cluster::Node;
 
 /// Calling many takes longer.
@@ -37,6 +38,9 @@ const TIME_PER_CALL: Duration = Duration::from_millis(10);
 
 /// After this many times a survey's length, the judge goes by the reports that it has.
 const JUDGE_PATIENCE: u32 = 3;
+
+/// No strain makes a survey's length more than this. With the time that it takes to open one, that keeps its verdict within the cap.
+const LENGTH_MAX: Duration = Timing::CAP.checked_div(JUDGE_PATIENCE + 2).unwrap();
 
 fn candidates(roster: &Roster) -> Vec<NodeId> {
     roster.members().filter(|(_, state)| State::EVICTABLE.contains(state)).map(|(node, _)| node).collect()
@@ -50,7 +54,8 @@ fn may_sample(node: &Node) -> bool {
 /// How long an answer may take, for one who has so many `members` to call.
 fn survey_time(node: &Node, members: usize) -> Duration {
     let calls = if may_sample(node) { members.min(SAMPLE_MAX) } else { members };
-    (node.me.timing.partition_after + TIME_PER_CALL * calls as u32).mul_f64(node.unrest.stretch())
+    let usual = node.me.timing.partition_after + TIME_PER_CALL * calls as u32;
+    usual.mul_f64(node.me.stretch()).min(LENGTH_MAX).max(usual)
 }
 
 /// The report on `survey` in the `heartbeat` of `writer`, in either of its forms.

@@ -17,12 +17,15 @@ use allmend_format::view::{Roster, State};
 use rustc_hash::FxBuildHasher;
 
 use super::rivals::Rivals;
-use super::{JUDGE_PATIENCE, candidates, may_sample, report_in, survey_time};
+use super::{JUDGE_PATIENCE, LENGTH_MAX, candidates, may_sample, report_in, survey_time};
 use crate::Timing;
 use crate::cluster::Node;
+use crate::liveness::clock::Moment;
 
 /// How many a member calls at first. As many call it, so in an even split it lacks a link to its own side once in 2^32.
 const WITNESSES: usize = 16;
+/// In overload each new connection takes seconds from both ends' heartbeats.
+const WITNESSES_IF_SLOW: usize = 4;
 /// And how many at most, if some of those have not answered.
 const WITNESSES_IN_DOUBT: usize = 64;
 
@@ -66,7 +69,7 @@ struct Reporter<'a> {
     report: Sample,
     rivals: Rivals,
     began: Duration,
-    last_question: Duration,
+    last_question: Moment,
     last_answer: Duration,
     last_probe: Duration,
 }
@@ -89,7 +92,7 @@ impl<'a> Reporter<'a> {
             report: Sample { survey, ..Sample::default() },
             rivals: Rivals::default(),
             began,
-            last_question: began,
+            last_question: node.me.clock.moment(),
             last_answer: began,
             last_probe: began,
         }
@@ -110,7 +113,10 @@ impl<'a> Reporter<'a> {
             }
             match turn {
                 0 if !self.is_sampling => self.call(candidates(&roster), Duration::ZERO),
-                0 => self.call_witnesses(&roster, WITNESSES),
+                0 => self.call_witnesses(
+                    &roster,
+                    if me.slowness() == 1.0 { WITNESSES } else { WITNESSES_IF_SLOW },
+                ),
                 _ if !self.is_sampling => {}
                 _ if turn == self.early_turns().end && self.needs_more_witnesses(&roster) => {
                     self.call_witnesses(&roster, WITNESSES_IN_DOUBT);
@@ -145,9 +151,11 @@ impl<'a> Reporter<'a> {
         patience <= Timing::default().partition_after && !peers.has_had_a_late_answer(patience / 2)
     }
 
-    /// More are called if that means everybody, or if this node's side is so small that it has hardly found it.
+    /// More are called if that means everybody, or if this node's side is so small that it has hardly found it. Under strain
+    /// the answers may only be late, and more calls would make them later.
     fn needs_more_witnesses(&self, roster: &Roster) -> bool {
-        self.has_doubts() && (is_small(roster) || self.report.heard.len() < WITNESSES / 4)
+        self.has_doubts()
+            && (is_small(roster) || self.report.heard.len() < WITNESSES / 4 && self.node.me.slowness() == 1.0)
     }
 
     fn has_doubts(&self) -> bool {
@@ -205,7 +213,7 @@ impl<'a> Reporter<'a> {
             if peers.unanswered_by(*other) >= interval && !question.is_second {
                 reached("a link fell silent during a survey");
                 *question = Question { mark: peers.challenge(*other), is_second: true, ..*question };
-                self.last_question = me.clock.now();
+                self.last_question = me.clock.moment();
             } else if is_time {
                 peers.probe(*other);
             }
@@ -228,7 +236,7 @@ impl<'a> Reporter<'a> {
         if heard != self.report.heard {
             self.last_answer = me.clock.now();
         }
-        let maturity = match me.clock.since(self.last_question) >= self.length() {
+        let maturity = match me.clock.age(self.last_question).left_of(self.length(), LENGTH_MAX).is_zero() {
             true => Maturity::Final,
             false if self.early_turns().contains(&turn) && self.may_be_hasty() => Maturity::Early,
             false => Maturity::Begun,
@@ -257,7 +265,7 @@ impl<'a> Reporter<'a> {
     /// One that is plainly on the smaller side stops keeping locks long before the verdict. But a suspect watches nobody,
     /// so it comes forward again if the larger side has died, or the verdict is overdue.
     async fn step_back_if_losing(&mut self, roster: &Roster) {
-        let Node { me, id, is_isolated, unrest, .. } = self.node;
+        let Node { me, id, is_isolated, .. } = self.node;
         let is_missed = |other: &&NodeId| {
             self.report.unheard.contains(&other.slot)
                 && !roster.state(**other).is_some_and(State::is_suspected)
@@ -267,7 +275,7 @@ impl<'a> Reporter<'a> {
         // A sample may show the larger of two nearly equal sides as the smaller.
         let odds = if self.questions.len() + 1 >= candidates(roster).len() { 1 } else { 3 };
         let is_overdue = me.clock.since(self.began) >= self.length() * (JUDGE_PATIENCE + 1);
-        let is_losing = me.clock.since(self.last_answer) >= me.timing.suspect_after.mul_f64(unrest.stretch())
+        let is_losing = me.clock.since(self.last_answer) >= me.timing.suspect_after.mul_f64(me.stretch())
             && match missed[..] {
                 [other] if heard > 1 => self.loses_lone_cut(roster, *other).await,
                 _ => heard * odds < missed.len(),

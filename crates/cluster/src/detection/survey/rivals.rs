@@ -24,8 +24,8 @@ pub(super) struct Rivals {
 impl Rivals {
     /// Whether all of `unheard`, which is sorted, have stopped beating. This reads the disk if it is time.
     pub async fn have_gone(&mut self, node: &Node, mut unheard: Vec<NodeId>) -> bool {
-        let Node { me, unrest, .. } = node;
-        let period = me.timing.suspect_after.mul_f64(unrest.stretch());
+        let me = &node.me;
+        let period = me.timing.suspect_after.mul_f64(me.stretch());
         if me.clock.since(*self.last_look.get_or_insert(me.clock.now())) >= period {
             if let Some(one) = self.beating.take().filter(|one| unheard.contains(one)) {
                 unheard = vec![one];
