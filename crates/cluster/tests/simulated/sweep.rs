@@ -33,6 +33,12 @@ enum Load {
     Frozen(u64),
     /// The same, while the disk stalls for 0.7 s in each 2 s.
     FrozenAndStuttering(u64),
+    /// The same without the stalls, on a volume whose heartbeats may state nothing.
+    FrozenUnstated(u64),
+    /// Like `Starved`, on a disk with two controllers.
+    StarvedOnTwoControllers,
+    /// A message between two nodes takes up to so many milliseconds, which change every few seconds. The disk is as quick as ever.
+    SlowNetwork(u64),
     /// Each command takes so many milliseconds.
     SlowDisk(u32),
     /// A crowd shares processors, of which the worst is so many times too slow.
@@ -68,7 +74,14 @@ impl Trial {
             Load::Hiccup(victims, _) => (NODES, Vec::from_iter(1..=victims)),
             _ => (NODES, vec![1 + random() as usize % (NODES / 2 - 1)]),
         };
-        let farm = Farm::format((nodes + JOINERS) as u16).await;
+        let slots = (nodes + JOINERS) as u16;
+        let farm = match load {
+            Load::FrozenUnstated(_) => {
+                Farm::format_with(slots, 1, |volume| volume.features = Default::default()).await
+            }
+            Load::StarvedOnTwoControllers => Farm::format_array(slots, 2).await,
+            _ => Farm::format(slots).await,
+        };
         farm.rejoins.set(nodes == CROWD);
         farm.chatter.set((nodes == NODES).then_some(ms(200)));
         farm.keepers_called.set(3);
@@ -90,7 +103,7 @@ impl Trial {
                     .await;
                 sleep(ms(300)).await;
             }
-            Load::Starved => {
+            Load::Starved | Load::StarvedOnTwoControllers => {
                 for host in (nodes / 2..*nodes).map(|index| farm.host(index)) {
                     spawn(async move {
                         loop {
@@ -101,10 +114,22 @@ impl Trial {
                 }
                 sleep(ms(6000)).await;
             }
-            Load::Frozen(seconds) => self.freeze(seconds).await,
+            Load::Frozen(seconds) | Load::FrozenUnstated(seconds) => self.freeze(seconds).await,
             Load::FrozenAndStuttering(seconds) => {
                 farm.disk.set_faults(Faults { stall_every_ms: 2000, stall_ms: 700, ..Faults::default() });
                 self.freeze(seconds).await;
+            }
+            Load::SlowNetwork(delay_ms) => {
+                let hosts = Vec::from_iter((0..nodes + JOINERS).map(|index| farm.host(index)));
+                spawn(async move {
+                    loop {
+                        for (from, to) in hosts.iter().flat_map(|from| hosts.iter().map(move |to| (from, to))) {
+                            sim::set_link_delay(*from, *to, ms(random() % delay_ms));
+                        }
+                        sleep(ms(1000 + random() % 3000)).await;
+                    }
+                });
+                sleep(ms(12_000)).await;
             }
             Load::SlowDisk(latency_ms) => {
                 farm.disk.set_faults(Faults { latency_us: latency_ms * 1000, ..Faults::default() });
@@ -242,6 +267,21 @@ fn among_the_starved() {
 #[test]
 fn among_the_frozen() {
     sweep(4, &[Load::Frozen(5), Load::Frozen(12), Load::FrozenAndStuttering(10)], &FAULTS, PROMISED);
+}
+
+#[test]
+fn among_the_frozen_who_cannot_state_it() {
+    sweep(4, &[Load::FrozenUnstated(5), Load::FrozenUnstated(10)], &FAULTS, PROMISED);
+}
+
+#[test]
+fn among_the_starved_on_two_controllers() {
+    sweep(4, &[Load::StarvedOnTwoControllers], &FAULTS, PROMISED);
+}
+
+#[test]
+fn on_a_slow_network() {
+    sweep(4, &[Load::SlowNetwork(200), Load::SlowNetwork(400), Load::SlowNetwork(800)], &FAULTS, PROMISED);
 }
 
 #[test]
