@@ -29,7 +29,7 @@ const ALLOWANCE_MAX: Duration = Duration::from_secs(6);
 const LATENESS_MAX: Duration = Duration::from_secs(1);
 
 /// No more lost time than this is remembered.
-const LOST_MAX: Duration = Duration::from_secs(5);
+pub(crate) const LOST_MAX: Duration = Duration::from_secs(5);
 
 /// A reading of the watch clock and of the working time.
 #[derive(Clone, Copy, Default)]

@@ -2,17 +2,22 @@
 //!
 //! It is the only measure of overload. It is read from the disk, so a guardian, a joiner and a tool find the same, and need no
 //! past. One sick machine is no strain, whatever it states. Nothing here bears on safety.
+//!
+//! Two things cannot be stated, and count in the same measure. A writer of an earlier release, or on an old volume, states too
+//! little, so a stall that this judge has seen to end counts as stated. And a crowd that joins or leaves is about to lose time.
 
 use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Instant, now, random, reached};
 use allmend_format::slot::ReservationKey;
+use allmend_format::view::{Roster, State};
 use allmend_format::{NodeId, Slot};
 
-use crate::liveness::clock::Moment;
+use crate::liveness::clock::{LOST_MAX, Moment};
 use crate::liveness::fading::{Fading, HALF_LIFE, remainder_after};
 use crate::liveness::heartbeat::Pulse;
 use crate::liveness::registrant::Registrant;
@@ -26,7 +31,9 @@ const SEVERAL: usize = 3;
 const SAMPLED: usize = 64;
 const SUSPECTS_SAMPLED: usize = 8;
 /// Suspicion is never slower than this many times the usual.
-pub(crate) const STRETCH_MAX: f64 = 16.0;
+const STRETCH_MAX: f64 = 16.0;
+/// So many nodes that have lately joined, or begun to leave, count as one heartbeat's time lost.
+const CROWD: f64 = 64.0;
 
 /// What one registrant has read of those that are late or suspected.
 #[derive(Default)]
@@ -35,21 +42,54 @@ pub(crate) struct Strain {
     /// In seconds.
     level: Fading,
     next_look: Cell<Instant>,
+    /// How many have joined or begun to leave, up to the view that was counted last.
+    crowd: Fading,
+    counted: RefCell<Option<Rc<Roster>>>,
 }
 
 /// One heartbeat.
 struct Sighting {
     value: (ReservationKey, u64),
+    /// The time that its writer has lost, as stated or as seen.
     late: Duration,
+    /// What this judge has seen of that.
+    seen: Duration,
     first: Moment,
     last: Instant,
+    /// For how long it is known to have stood, on the watch clock.
+    stood: Duration,
+}
+
+/// The strain that these statements of lost time amount to.
+pub(crate) fn strain_of(timing: &Timing, mut stated: Vec<Duration>) -> Duration {
+    stated.sort_unstable_by_key(|late| Reverse(*late));
+    stated.get(SEVERAL - 1).copied().filter(|late| *late >= timing.beat).unwrap_or_default()
 }
 
 impl Registrant {
     /// It is zero in calm times.
     pub fn strain(&self) -> Duration {
-        let level = Duration::from_secs_f64(self.strain.level.get());
-        if level >= self.timing.beat { level } else { Duration::ZERO }
+        let of_crowd = self.timing.beat.mul_f64(self.strain.crowd.get() / CROWD);
+        let level = Duration::from_secs_f64(self.strain.level.get()).max(of_crowd);
+        if level > self.timing.beat { level } else { Duration::ZERO }
+    }
+
+    /// Whether heartbeats have lately shown any. A crowd is no reason to read them.
+    pub fn has_read_of_strain(&self) -> bool {
+        self.strain.level.get() >= self.timing.beat.as_secs_f64()
+    }
+
+    /// Counts those that have joined, or begun to leave, since the last call.
+    pub fn count_the_crowd(&self) {
+        let roster = self.views.roster();
+        let before = self.strain.counted.replace(Some(roster.clone()));
+        let Some(before) = before.filter(|before| before.head.number != roster.head.number) else { return };
+        let is_moving = |(node, state): &(NodeId, State)| match before.state(*node) {
+            Some(State::Absent) => state.is_trusted(),
+            was => was == Some(State::Active) && *state == State::Leaving,
+        };
+        let moving = roster.members().filter(is_moving).count();
+        self.strain.crowd.update(|lately| (lately + moving as f64).min(CROWD * STRETCH_MAX));
     }
 
     /// How long to wait for a peer's machine before calling again, where `usual` is enough in calm. A call that is given up too soon
@@ -107,20 +147,26 @@ impl Registrant {
         let (roster, mut sightings) = (self.views.roster(), self.strain.sightings.borrow_mut());
         for node in nodes {
             let Some(heartbeat) = &pulses[&node.slot] else { continue };
-            let (value, late) = ((heartbeat.key, heartbeat.count), lateness_of(heartbeat.terms));
-            let earlier = sightings.remove(node).filter(|it| it.value == value);
+            let value = (heartbeat.key, heartbeat.count);
+            let (first, seen) = match sightings.remove(node) {
+                Some(it) if it.value == value => (it.first, it.seen),
+                Some(it) if it.value.0 == heartbeat.key => {
+                    let stall = it.stood.saturating_sub(self.timing.beat * 2).min(LOST_MAX);
+                    (self.clock.moment(), stall.max(it.seen).mul_f64(remainder_after(it.last.elapsed())))
+                }
+                _ => (self.clock.moment(), Duration::ZERO),
+            };
+            let (late, stood) = (lateness_of(heartbeat.terms).max(seen), self.clock.since(first.watch));
             if late >= self.timing.beat || !roster.trusts(*node) {
-                let first = earlier.map_or(self.clock.moment(), |it| it.first);
-                sightings.insert(*node, Sighting { value, late, first, last: now() });
+                sightings.insert(*node, Sighting { value, late, seen, first, last: now(), stood });
             }
         }
         sightings.retain(|node, _| !roster.is_over(*node));
         // A heartbeat that stands still counts, since the starved are silent too. But only while its own writer is waited for.
         let fresh = sightings.values().filter(|it| self.clock.age(it.first).working < Timing::CAP);
-        let mut stated = Vec::from_iter(fresh.map(|it| it.late.mul_f64(remainder_after(it.last.elapsed()))));
-        stated.sort_unstable_by_key(|late| Reverse(*late));
-        self.strain.level.update(|_| stated.get(SEVERAL - 1).map_or(0.0, Duration::as_secs_f64));
-        if !self.is_calm() {
+        let stated = fresh.map(|it| it.late.mul_f64(remainder_after(it.last.elapsed()))).collect();
+        self.strain.level.update(|_| strain_of(&self.timing, stated).as_secs_f64());
+        if self.has_read_of_strain() {
             reached("a watcher found many heartbeats late");
         }
     }
