@@ -5,7 +5,7 @@
 //! its answer, no copy of the command is left anywhere.
 //!
 //! Commands go only to the *carriers*: the paths that are logged in, admitted, vetted, and best by ALUA. While
-//! there is none, they wait here for as long as it takes.
+//! there is none, they wait here for as long as it takes. `vetting` has the one exception.
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
@@ -63,6 +63,10 @@ pub(crate) struct Session {
     pub choice: Choice,
     /// In the order of their controllers, and so in the same order on every node.
     carriers: RefCell<Vec<Rc<Path>>>,
+    /// While there is none, the path that would be the first if it were not outrun.
+    outrun: RefCell<Option<Rc<Path>>>,
+    /// How many swaps have been given to such a path.
+    pub unvetted_swaps: Cell<u64>,
     /// The commands that wait for a carrier.
     parked: RefCell<VecDeque<Command>>,
     /// Counts the ordinary commands, so that equally loaded carriers take turns.
@@ -174,6 +178,11 @@ impl Session {
         !self.carriers.borrow().is_empty()
     }
 
+    /// The first carrier, or else the path that is outrun.
+    pub fn urgent_path(&self) -> Option<Rc<Path>> {
+        self.carriers.borrow().first().or(self.outrun.borrow().as_ref()).cloned()
+    }
+
     pub fn is_carrier(&self, path: &Rc<Path>) -> bool {
         self.carriers.borrow().iter().any(|carrier| Rc::ptr_eq(carrier, path))
     }
@@ -199,7 +208,7 @@ impl Session {
         if let Some(error) = self.refusal(&command) {
             return command.finish(Err(error));
         }
-        let carriers = self.carriers.borrow();
+        let (carriers, outrun) = (self.carriers.borrow(), self.outrun.borrow());
         let path = if let Some((number, login)) = command.bound_to {
             match carriers.iter().find(|path| path.number == number && path.is_in_login(login)) {
                 None => return command.finish(Err(Error::Closed)),
@@ -207,6 +216,8 @@ impl Session {
             }
         } else if self.must_wait_for_a_witness(&command.request) {
             None
+        } else if outrun.is_some() && self.may_go_unvetted(&command) {
+            outrun.as_ref()
         } else if command.lane == Lane::Urgent || carriers.len() < 2 {
             carriers.first()
         } else {
@@ -246,20 +257,24 @@ impl Session {
         let paths = self.paths.borrow().clone();
         let is_over = self.closed.get() || self.fence.get() == Fence::Lost;
         let needs_admission = self.standing.borrow().needs_admission();
-        let is_usable = |path: &&Rc<Path>| {
+        let is_fit = |path: &&Rc<Path>| {
             let may_write = path.is_admitted() || path.is_draining() || !needs_admission;
             !is_over
                 && path.is_up()
                 && path.access.get().is_active()
                 && may_write
                 && !path.is_surplus.get()
-                && path.vetting.has_passed()
         };
+        let is_usable = |path: &&Rc<Path>| is_fit(path) && path.vetting.has_passed();
         let best = paths.iter().filter(is_usable).map(|path| path.access.get()).min();
         let mut carriers: Vec<_> =
             paths.iter().filter(is_usable).filter(|path| Some(path.access.get()) == best).cloned().collect();
         carriers.sort_by_key(|path| (path.controller.get(), path.port.borrow().clone()));
-        let former = self.carriers.replace(carriers);
+        let outrun = paths.iter().filter(|path| carriers.is_empty() && is_fit(path) && path.vetting.is_outrun());
+        let outrun = outrun.min_by_key(|path| (path.access.get(), path.controller.get())).cloned();
+        let mut former = self.carriers.replace(carriers);
+        let has_changed = |was: &Rc<Path>| outrun.as_ref().is_none_or(|path| !Rc::ptr_eq(path, was));
+        former.extend(self.outrun.replace(outrun.clone()).filter(has_changed));
 
         let mut waiting = self.parked.take();
         for path in former.iter().filter(|path| !self.is_carrier(path)) {

@@ -5,6 +5,11 @@
 //! it has read them since it last logged in, was registered, or stood still. That is *vetting* it.
 //!
 //! A witness can also show that the disk has been put back to a snapshot. The node then fences itself in the same way.
+//!
+//! A machine may be so slow that each pause comes before the vetting for the last has been of any use. Such a path is *outrun*.
+//! It carries only what keeps its node from being taken for dead, and can do no harm if the node is fenced: urgent reads and
+//! flushes, and the swap of its heartbeat, which lands on nothing but the one before. **That swap has succeeded only when the
+//! witnesses have been read after it,** so a fenced node gets no lease by it.
 
 use std::cell::Cell;
 use std::rc::{Rc, Weak};
@@ -16,7 +21,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 
 use crate::path::Path;
-use crate::queue::{Lane, Request};
+use crate::queue::{Command, Effect, Lane, Request};
 use crate::registrar::Standing;
 use crate::session::Session;
 use crate::wire::scsi::{Cdb, op};
@@ -44,17 +49,29 @@ pub(crate) struct Vetting {
     needed: Cell<u64>,
     /// That count when the last reading that passed it began.
     passed: Cell<u64>,
+    /// That count when the need was last anything but a pause that followed on another.
+    needed_in_full: Cell<u64>,
 }
 
 impl Vetting {
     pub fn has_passed(&self) -> bool {
         self.passed.get() == self.needed.get()
     }
+
+    pub fn is_outrun(&self) -> bool {
+        (self.needed_in_full.get()..self.needed.get()).contains(&self.passed.get())
+    }
 }
 
 impl Session {
     /// Keeps `path` from being a carrier, from the next [`Self::update`] on, until it has been vetted anew.
     pub fn require_vetting(&self, path: &Path) {
+        self.require_vetting_again(path);
+        path.vetting.needed_in_full.set(path.vetting.needed.get());
+    }
+
+    /// The same, for a pause that has come before the path carried anything after the last.
+    pub fn require_vetting_again(&self, path: &Path) {
         if !self.witnesses().is_empty() {
             path.vetting.needed.update(|needed| needed + 1);
         }
@@ -62,6 +79,44 @@ impl Session {
 
     pub fn is_vetted(&self, path: &Path) -> bool {
         path.vetting.has_passed() || self.witnesses().is_empty()
+    }
+
+    /// Whether an outrun path may carry `command`.
+    pub fn may_go_unvetted(&self, command: &Command) -> bool {
+        let Some(cdb) = command.request.cdb.filter(|_| command.lane == Lane::Urgent) else { return false };
+        // Only that of a heartbeat is quick to read, and has been written.
+        let is_its_sector = |it: Rc<Witness>| {
+            !it.may_be_slow && it.durable.get() > 0 && it.offset.get() == cdb.field(2, 8) * SECTOR_BYTES as u64
+        };
+        match cdb.op() {
+            // A swap that is not atomic could land on the heartbeat of the slot's next tenant.
+            op::COMPARE_AND_WRITE if !self.has_turns() => {
+                let may = self.witnesses.borrow().iter().filter_map(Heeded::upgrade).any(is_its_sector);
+                self.unvetted_swaps.update(|count| count + u64::from(may));
+                may
+            }
+            op => op == op::READ_16 || command.request.effect() == Effect::Flushes,
+        }
+    }
+
+    /// Gives what `swap` gives, unless it may have gone unvetted and this node is fenced.
+    pub async fn vet_after<T>(self: &Rc<Self>, swap: impl Future<Output = Result<T>>) -> Result<T> {
+        let before = self.unvetted_swaps.get();
+        let outcome = swap.await?;
+        if self.unvetted_swaps.get() != before {
+            reached("a heartbeat was vetted after it had landed");
+            while self.until(|| self.has_given_up() || self.urgent_path().is_some()).await
+                && let Some(path) = self.urgent_path().filter(|_| !self.has_given_up())
+                && Box::pin(self.vet(&path)).await.is_err()
+            {
+                sleep(RETRY_PAUSE).await;
+            }
+            self.update();
+            if self.has_given_up() {
+                return Err(if self.closed.get() { Error::Closed } else { Error::Fenced });
+            }
+        }
+        Ok(outcome)
     }
 
     pub fn heed(&self, witness: &Rc<Witness>, place: Option<Elsewhere>) {

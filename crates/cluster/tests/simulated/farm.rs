@@ -30,7 +30,8 @@ pub fn simulate(seeds: u64, test: impl AsyncFn() + Sync) -> BTreeMap<&'static st
         while let seed = next.fetch_add(1, Ordering::Relaxed)
             && seed < seeds.end
         {
-            let sim = Sim::new(seed);
+            let mut sim = Sim::new(seed);
+            std::env::var("ALLMEND_LOG").iter().for_each(|filter| sim.print_log(filter));
             let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| sim.block_on(test())));
             assert!(outcome.is_ok(), "repeat with ALLMEND_SEED={seed}");
             for (path, count) in sim.reached_counts() {

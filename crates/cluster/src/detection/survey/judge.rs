@@ -77,7 +77,7 @@ struct Judge<'a> {
     beats: BTreeMap<NodeId, u32>,
     /// How many reports there were at the last look, and how many answers in them.
     evidence: (usize, usize),
-    evidence_since: Duration,
+    evidence_since: Moment,
     /// The links that a report has lacked when a sound network would have brought the answer, lower slot first.
     late_links: BTreeSet<[Slot; 2]>,
 }
@@ -96,7 +96,7 @@ impl<'a> Judge<'a> {
 
             first_look: None,
             evidence: (0, 0),
-            evidence_since: began.watch,
+            evidence_since: began,
             late_links,
         }
     }
@@ -125,7 +125,7 @@ impl<'a> Judge<'a> {
         let first_look = *self.first_look.get_or_insert(me.clock.moment());
         let evidence = (reports.len(), reports.values().map(|report| report.heard.len()).sum());
         if evidence != self.evidence {
-            (self.evidence, self.evidence_since) = (evidence, me.clock.now());
+            (self.evidence, self.evidence_since) = (evidence, me.clock.moment());
         }
         if me.clock.since(self.began.watch) >= me.timing.suspect_after.mul_f64(me.stretch()) + me.timing.beat
         {
@@ -149,8 +149,8 @@ impl<'a> Judge<'a> {
         // On a busy farm answers come slowly, and nobody is evicted while they still do. Those
         // who do not report are dead or paused, and `watch` will soon have dealt with them.
         let is_final = |node: &NodeId| reports.get(node).is_some_and(|it| it.maturity == Maturity::Final);
-        let is_settled =
-            me.clock.since(self.evidence_since) >= (me.timing.partition_after / 2).mul_f64(me.stretch());
+        let time_to_settle = (me.timing.partition_after / 2).mul_f64(me.stretch());
+        let is_settled = me.clock.age(self.evidence_since).left_of(time_to_settle, LENGTH_MAX).is_zero();
         // One who has joined in late must watch for long enough to tell the slow from the paused.
         let length = survey_time(self.node, candidates.len());
         let has_waited =
