@@ -267,7 +267,7 @@ impl Device for Initiator {
         expected: &[u8; SECTOR_BYTES],
         new: &[u8; SECTOR_BYTES],
     ) -> Result<Swap> {
-        self.shared.session.0.vet_after(self.swap(offset, expected, new, None)).await
+        self.shared.session.0.vet_after(offset, self.swap(offset, expected, new, None)).await
     }
 }
 

@@ -27,7 +27,7 @@ use crate::registrar::Standing;
 use crate::reset::Resets;
 use crate::turns::Turns;
 use crate::vendor::Vendor;
-use crate::vetting::Heeded;
+use crate::vetting::{HeartbeatSwap, Heeded};
 use crate::wire::scsi::{Sense, sense_key, status};
 use crate::{Error, Stats, keys};
 
@@ -65,8 +65,7 @@ pub(crate) struct Session {
     carriers: RefCell<Vec<Rc<Path>>>,
     /// While there is none, the path that would be the first if it were not outrun.
     outrun: RefCell<Option<Rc<Path>>>,
-    /// How many swaps have been given to such a path.
-    pub unvetted_swaps: Cell<u64>,
+    pub heartbeat: HeartbeatSwap,
     /// The commands that wait for a carrier.
     parked: RefCell<VecDeque<Command>>,
     /// Counts the ordinary commands, so that equally loaded carriers take turns.
@@ -259,18 +258,15 @@ impl Session {
         let needs_admission = self.standing.borrow().needs_admission();
         let is_fit = |path: &&Rc<Path>| {
             let may_write = path.is_admitted() || path.is_draining() || !needs_admission;
-            !is_over
-                && path.is_up()
-                && path.access.get().is_active()
-                && may_write
-                && !path.is_surplus.get()
+            !is_over && path.is_up() && path.access.get().is_active() && may_write && !path.is_surplus.get()
         };
         let is_usable = |path: &&Rc<Path>| is_fit(path) && path.vetting.has_passed();
         let best = paths.iter().filter(is_usable).map(|path| path.access.get()).min();
         let mut carriers: Vec<_> =
             paths.iter().filter(is_usable).filter(|path| Some(path.access.get()) == best).cloned().collect();
         carriers.sort_by_key(|path| (path.controller.get(), path.port.borrow().clone()));
-        let outrun = paths.iter().filter(|path| carriers.is_empty() && is_fit(path) && path.vetting.is_outrun());
+        let outrun =
+            paths.iter().filter(|path| carriers.is_empty() && is_fit(path) && path.vetting.is_outrun());
         let outrun = outrun.min_by_key(|path| (path.access.get(), path.controller.get())).cloned();
         let mut former = self.carriers.replace(carriers);
         let has_changed = |was: &Rc<Path>| outrun.as_ref().is_none_or(|path| !Rc::ptr_eq(path, was));

@@ -63,6 +63,13 @@ impl Vetting {
     }
 }
 
+/// The swap of a heartbeat that is under way. A node makes one at a time.
+#[derive(Default)]
+pub(crate) struct HeartbeatSwap {
+    offset: Cell<Option<u64>>,
+    went_unvetted: Cell<bool>,
+}
+
 impl Session {
     /// Keeps `path` from being a carrier, from the next [`Self::update`] on, until it has been vetted anew.
     pub fn require_vetting(&self, path: &Path) {
@@ -84,26 +91,32 @@ impl Session {
     /// Whether an outrun path may carry `command`.
     pub fn may_go_unvetted(&self, command: &Command) -> bool {
         let Some(cdb) = command.request.cdb.filter(|_| command.lane == Lane::Urgent) else { return false };
-        // Only that of a heartbeat is quick to read, and has been written.
-        let is_its_sector = |it: Rc<Witness>| {
-            !it.may_be_slow && it.durable.get() > 0 && it.offset.get() == cdb.field(2, 8) * SECTOR_BYTES as u64
-        };
         match cdb.op() {
-            // A swap that is not atomic could land on the heartbeat of the slot's next tenant.
-            op::COMPARE_AND_WRITE if !self.has_turns() => {
-                let may = self.witnesses.borrow().iter().filter_map(Heeded::upgrade).any(is_its_sector);
-                self.unvetted_swaps.update(|count| count + u64::from(may));
-                may
+            op::COMPARE_AND_WRITE
+                if self.heartbeat.offset.get() == Some(cdb.field(2, 8) * SECTOR_BYTES as u64) =>
+            {
+                self.heartbeat.went_unvetted.set(true);
+                true
             }
             op => op == op::READ_16 || command.request.effect() == Effect::Flushes,
         }
     }
 
-    /// Gives what `swap` gives, unless it may have gone unvetted and this node is fenced.
-    pub async fn vet_after<T>(self: &Rc<Self>, swap: impl Future<Output = Result<T>>) -> Result<T> {
-        let before = self.unvetted_swaps.get();
-        let outcome = swap.await?;
-        if self.unvetted_swaps.get() != before {
+    /// Gives what the `swap` at `offset` gives, unless it was a heartbeat that went unvetted, and this node is fenced.
+    pub async fn vet_after<T>(
+        self: &Rc<Self>,
+        offset: u64,
+        swap: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let is_there = |it: Rc<Witness>| it.offset.get() == offset && it.durable.get() > 0;
+        // On LIO a swap is not atomic, and could land on the heartbeat of the slot's next tenant.
+        if self.has_turns() || !self.witnesses.borrow().iter().filter_map(Heeded::upgrade).any(is_there) {
+            return swap.await;
+        }
+        self.heartbeat.offset.set(Some(offset));
+        let outcome = swap.await;
+        self.heartbeat.offset.take();
+        if self.heartbeat.went_unvetted.take() {
             reached("a heartbeat was vetted after it had landed");
             while self.until(|| self.has_given_up() || self.urgent_path().is_some()).await
                 && let Some(path) = self.urgent_path().filter(|_| !self.has_given_up())
@@ -116,7 +129,7 @@ impl Session {
                 return Err(if self.closed.get() { Error::Closed } else { Error::Fenced });
             }
         }
-        Ok(outcome)
+        outcome
     }
 
     pub fn heed(&self, witness: &Rc<Witness>, place: Option<Elsewhere>) {

@@ -39,7 +39,7 @@ pub(crate) struct Moment {
 }
 
 /// The time between two of those.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Age {
     pub watch: Duration,
     pub working: Duration,

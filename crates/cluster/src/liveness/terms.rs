@@ -118,6 +118,11 @@ impl OwnTerms {
         self.latencies.get().into_iter().filter(is_slow).count() >= LATENCIES / 2
     }
 
+    /// How long the quickest of them took.
+    pub fn least_latency(&self) -> Duration {
+        self.latencies.get().into_iter().min().unwrap_or_default()
+    }
+
     /// Notes that the heartbeat with these `terms` has succeeded, and how long it `took`.
     pub fn confirm(&self, terms: Terms, took: Duration) {
         let mut latencies = self.latencies.get();

@@ -4,6 +4,8 @@
 //! therefore takes one path's registration from a node that is plainly dead. Nothing here bears on safety: that node
 //! is fenced later like any other, and a wrong guess costs it a path, or its mount.
 
+use std::time::Duration;
+
 use allmend_device::Disk;
 use allmend_env::{random, reached, sleep};
 use allmend_format::slot::{Control, Heartbeat, ReservationKey};
@@ -11,8 +13,12 @@ use allmend_format::{InSector, SECTOR_BYTES, Slot, Superblock};
 use futures::future::join_all;
 
 use crate::detection::knock::{knock, patience};
+use crate::detection::verdict::Evidence;
+use crate::liveness::clock::Age;
 use crate::liveness::registrant::register_key;
 use crate::liveness::silence::Port;
+use crate::liveness::strain::strain_of;
+use crate::liveness::terms::lateness_of;
 use crate::sectors::slots;
 use crate::view::store;
 use crate::{Error, Result, Timing};
@@ -59,8 +65,13 @@ async fn thin_out_sentinel(disk: &Disk, superblock: &Superblock) -> Result<bool>
 
 /// Takes a registration from some dead tenant. False if none has one.
 async fn make_room(disk: &Disk, superblock: &Superblock, timing: Timing) -> Result<bool> {
-    let controls = slots::read_all(disk, superblock, crate::READ_PATIENCE).await?.into_iter();
-    let looks = controls.map(|(slot, control)| key_if_dead(disk, superblock, timing, slot, control));
+    let controls = slots::read_all(disk, superblock, crate::READ_PATIENCE).await?;
+    let taken = controls.iter().filter(|(_, control)| control.as_ref().is_some_and(|it| it.tenant.is_some()));
+    let heartbeats = join_all(taken.map(|(slot, _)| heartbeat_in(disk, superblock, *slot))).await;
+    let strain = strain_of(&timing, heartbeats.iter().flatten().map(|it| lateness_of(it.terms)).collect());
+    let looks = controls
+        .into_iter()
+        .map(|(slot, control)| key_if_dead(disk, superblock, timing, strain, slot, control));
     let mut dead: Vec<_> = join_all(looks).await.into_iter().flatten().collect();
     while !dead.is_empty() {
         // At random, since a whole farm may be starting at once.
@@ -76,27 +87,33 @@ async fn make_room(disk: &Disk, superblock: &Superblock, timing: Timing) -> Resu
     Ok(false)
 }
 
+async fn heartbeat_in(disk: &Disk, superblock: &Superblock, slot: Slot) -> Option<Heartbeat> {
+    let bytes = disk.read(superblock.heartbeat_offset(slot), SECTOR_BYTES).await.ok()?;
+    Heartbeat::decode(bytes.first_chunk()?, superblock.volume, slot.0)
+}
+
 /// The key of the slot's tenant, if that neither beats nor answers for as long as it would take to be fenced.
 async fn key_if_dead(
     disk: &Disk,
     superblock: &Superblock,
     timing: Timing,
+    strain: Duration,
     slot: Slot,
     control: Option<Control>,
 ) -> Option<ReservationKey> {
     let control = control?;
     let tenant = control.tenant.as_ref()?;
     // Its count, since a guardian's mark changes the sector too.
-    let heartbeat = async || {
-        let bytes = disk.read(superblock.heartbeat_offset(slot), SECTOR_BYTES).await.ok()?;
-        Heartbeat::decode(bytes.first_chunk()?, superblock.volume, slot.0).map(|it| (it.key, it.count))
-    };
+    let heartbeat = async || heartbeat_in(disk, superblock, slot).await.map(|it| (it.key, it.count));
     let port = async || knock(Some(superblock), control.node_in(slot), tenant.address).await;
-    let wait = match port().await {
+    let first = port().await;
+    let usual = match first {
         Port::Answers => return None,
         Port::Refuses => Timing::LEASE,
         Port::Silent => timing.fence_after.max(patience(tenant.key)),
     };
+    let wait =
+        Evidence { silence: Age::default(), port: first, usual, strain, is_disk_slow: false }.time_left();
     // The last write of a node that has just died may still land.
     sleep(Timing::LEASE).await;
     let before = heartbeat().await;

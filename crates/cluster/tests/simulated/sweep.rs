@@ -8,6 +8,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use allmend_cluster::Standing;
 use allmend_disk::Faults;
 use allmend_env::sim::{self, Host, Processor};
 use allmend_env::{known_bug, random, sleep, spawn};
@@ -52,6 +53,8 @@ enum Fault {
     Crash,
     CutFromPeers,
     CutFromDisk,
+    /// It loses one other node, with which it talks. Either may go.
+    OneLinkCut,
     /// Nobody dies. More machines mount, and stand still whenever the frozen do.
     Joiners,
 }
@@ -123,7 +126,8 @@ impl Trial {
                 let hosts = Vec::from_iter((0..nodes + JOINERS).map(|index| farm.host(index)));
                 spawn(async move {
                     loop {
-                        for (from, to) in hosts.iter().flat_map(|from| hosts.iter().map(move |to| (from, to))) {
+                        for (from, to) in hosts.iter().flat_map(|from| hosts.iter().map(move |to| (from, to)))
+                        {
                             sim::set_link_delay(*from, *to, ms(random() % delay_ms));
                         }
                         sleep(ms(1000 + random() % 3000)).await;
@@ -191,12 +195,18 @@ impl Trial {
                     }
                 }
                 Fault::CutFromDisk => sim::cut(host, farm.disk.host()),
+                Fault::OneLinkCut => {
+                    sim::cut(host, farm.host(0));
+                    sim::cut(farm.host(0), host);
+                }
                 Fault::Joiners => {}
             }
         }
         let began = sim::elapsed();
-        let is_left =
-            |members: &Vec<allmend_cluster::Member>| members.iter().any(|it| dead.contains(&it.node));
+        let is_left = |members: &Vec<allmend_cluster::Member>| match fault {
+            Fault::OneLinkCut => members.len() == machines,
+            _ => members.iter().any(|it| dead.contains(&it.node)),
+        };
         while farm.views.borrow().values().next_back().is_some_and(is_left)
             && sim::elapsed() - began < GIVEN_UP
         {
@@ -204,7 +214,17 @@ impl Trial {
         }
         let took = sim::elapsed() - began;
         sleep(PROMISED.saturating_sub(took).max(ms(5000))).await;
-        let is_lost = |index: &usize| !self.victims.contains(index) && farm.latest(*index).has_ended();
+        if matches!(fault, Fault::OneLinkCut) && farm.latest(0).has_ended() {
+            self.victims = vec![0];
+        }
+        // One that hardly runs may not have noticed its fence.
+        let last = farm.views.borrow().values().next_back().cloned().unwrap();
+        let is_out = |node| !last.iter().any(|it| it.node == node && it.standing != Standing::Expired);
+        let is_lost = |index: &usize| {
+            let mount = farm.latest(*index);
+            !self.victims.contains(index)
+                && (mount.has_ended() || mount.cluster().is_some_and(|it| is_out(it.me())))
+        };
         ((0..machines).filter(is_lost).count(), took)
     }
 }
@@ -282,6 +302,12 @@ fn among_the_starved_on_two_controllers() {
 #[test]
 fn on_a_slow_network() {
     sweep(4, &[Load::SlowNetwork(200), Load::SlowNetwork(400), Load::SlowNetwork(800)], &FAULTS, PROMISED);
+}
+
+#[test]
+fn one_cut_link_costs_one_of_its_ends() {
+    let loads = [Load::Calm, Load::Starved, Load::Frozen(5), Load::SlowDisk(300), Load::SlowNetwork(400)];
+    sweep(4, &loads, &[Fault::OneLinkCut], GIVEN_UP);
 }
 
 #[test]

@@ -13,7 +13,7 @@ use allmend_format::view::{CHANGES_MAX, Roster, State};
 use allmend_format::{NodeId, Slot};
 
 use super::sides::Links;
-use super::{JUDGE_PATIENCE, LENGTH_MAX, candidates, report_in, survey_time};
+use super::{JUDGE_PATIENCE, candidates, length_limit, report_in, survey_time};
 use crate::cluster::Node;
 use crate::liveness::clock::Moment;
 use crate::liveness::silence::Silence;
@@ -40,7 +40,7 @@ pub(crate) async fn judge_surveys(node: Rc<Node>) {
     loop {
         views.wait_for(|roster| roster.head.survey.is_some()).await;
         let Some(survey) = views.roster().head.survey else { continue };
-        history.retain(|(at, _)| node.me.clock.since(*at) < MEMORY);
+        history.retain(|past| node.me.clock.since(past.began) < MEMORY);
         let mut judge = Judge::new(&node, survey, &history);
         while views.roster().head.survey == Some(survey) {
             if (judge.is_a_reader() || judge.has_its_turn())
@@ -51,13 +51,19 @@ pub(crate) async fn judge_surveys(node: Rc<Node>) {
             let is_young = node.me.clock.since(judge.began.watch) < timing.partition_after / 2;
             sleep(if is_young { timing.tick() / 3 } else { timing.beat }).await;
         }
-        let Judge { began, late_links, .. } = judge;
-        history.push((began.watch, late_links));
+        let Judge { began, late_links, doubted, .. } = judge;
+        history.push(Past { began: began.watch, late_links, doubted });
     }
 }
 
-/// When each recent survey began, and its late links.
-type History = Vec<(Duration, BTreeSet<[Slot; 2]>)>;
+/// What is remembered of a recent survey. See [`Judge`].
+struct Past {
+    began: Duration,
+    late_links: BTreeSet<[Slot; 2]>,
+    doubted: Vec<NodeId>,
+}
+
+type History = Vec<Past>;
 
 type Reports = BTreeMap<NodeId, Sample>;
 
@@ -73,13 +79,15 @@ struct Judge<'a> {
     began: Moment,
     first_look: Option<Moment>,
     silences: BTreeMap<NodeId, Silence>,
-    /// How many heartbeats each has written since it last stood still for longer than a lease allows.
+    /// How many heartbeats each has written since it last stood still for longer than a lease, or the strain, allows.
     beats: BTreeMap<NodeId, u32>,
     /// How many reports there were at the last look, and how many answers in them.
     evidence: (usize, usize),
     evidence_since: Moment,
     /// The links that a report has lacked when a sound network would have brought the answer, lower slot first.
     late_links: BTreeSet<[Slot; 2]>,
+    /// Under strain, those that seem to be cut off.
+    doubted: Vec<NodeId>,
 }
 
 impl<'a> Judge<'a> {
@@ -98,6 +106,7 @@ impl<'a> Judge<'a> {
             evidence: (0, 0),
             evidence_since: began,
             late_links,
+            doubted: Vec::new(),
         }
     }
 
@@ -150,13 +159,15 @@ impl<'a> Judge<'a> {
         // who do not report are dead or paused, and `watch` will soon have dealt with them.
         let is_final = |node: &NodeId| reports.get(node).is_some_and(|it| it.maturity == Maturity::Final);
         let time_to_settle = (me.timing.partition_after / 2).mul_f64(me.stretch());
-        let is_settled = me.clock.age(self.evidence_since).left_of(time_to_settle, LENGTH_MAX).is_zero();
+        let limit = length_limit(self.node);
+        let is_settled = me.clock.age(self.evidence_since).left_of(time_to_settle, limit).is_zero();
         // One who has joined in late must watch for long enough to tell the slow from the paused.
         let length = survey_time(self.node, candidates.len());
         let has_waited =
-            |since, lengths| me.clock.age(since).left_of(length * lengths, LENGTH_MAX * lengths).is_zero();
+            |since, lengths| me.clock.age(since).left_of(length * lengths, limit * lengths).is_zero();
         let is_late = has_waited(self.began, JUDGE_PATIENCE) && has_waited(first_look, JUDGE_PATIENCE - 1);
-        if !(is_late || (is_settled && candidates.iter().all(is_final))) {
+        let is_complete = is_settled && candidates.iter().all(is_final);
+        if !is_late && !is_complete {
             return Ok(());
         }
         // One that beats too slowly to finish its report is judged by whether it has answered those who did finish.
@@ -176,8 +187,39 @@ impl<'a> Judge<'a> {
         judged.extend(silent);
         judged.sort_unstable();
         let links = Links::new(&judged, &reports, Maturity::Final);
-        self.close(&links.with_late(&self.late_links, self.history.iter().map(|(_, late)| late)).losers())
-            .await
+        let links = links.with_late(&self.late_links, self.history.iter().map(|past| &past.late_links));
+        let losers = match me.is_calm() {
+            true => links.losers(),
+            false => self.losers_under_strain(&links, &reports, is_complete),
+        };
+        self.close(&losers).await
+    }
+
+    /// Those who reach nobody that stays. Failing that it is one node, for a cut that lateness cannot explain, or that has lasted
+    /// since the last survey.
+    fn losers_under_strain(&mut self, links: &Links, reports: &Reports, is_complete: bool) -> Vec<NodeId> {
+        let (losers, heard) = (links.losers(), all_heard(reports));
+        let is_prompt = |(node, report): &(&NodeId, &Sample)| {
+            report.maturity == Maturity::Final
+                && self.silences[node].stated_lateness() < self.node.me.timing.beat
+        };
+        let prompt = BTreeMap::from_iter(reports.iter().filter(is_prompt).map(|(node, it)| (node.slot, it)));
+        let lacks_a_prompt_one = |node: &NodeId| {
+            prompt.get(&node.slot).is_some_and(|it| it.unheard.iter().any(|other| prompt.contains_key(other)))
+        };
+        let was_doubted = |node: &NodeId| self.history.last().is_some_and(|past| past.doubted.contains(node));
+        // One that is cut off may be so busy calling that it never finishes its report.
+        let is_alone = |(node, report): &(&NodeId, &Sample)| {
+            report.heard.is_empty() && !report.unheard.is_empty() && !heard.contains(&node.slot)
+        };
+        let alone = reports.iter().filter(|it| !heard.is_empty() && is_alone(it)).map(|(node, _)| *node);
+        self.doubted = losers.iter().copied().chain(alone).collect();
+
+        let one = losers.iter().find(|node| is_complete || lacks_a_prompt_one(node));
+        let one = one.or_else(|| self.doubted.iter().find(|node| was_doubted(node)));
+        Some(links.out_of_reach(&losers))
+            .filter(|all| !all.is_empty())
+            .unwrap_or(Vec::from_iter(one.copied()))
     }
 
     /// Those who are cut off from most of the members, if every one of them may be evicted now.
@@ -222,11 +264,12 @@ impl<'a> Judge<'a> {
             let beats = self.beats.entry(*node).or_default();
             *beats += u32::from(silence.observe(me, &pulses[&node.slot]));
             silence.lasted_until(began);
-            if silence.length() >= Timing::LEASE + Timing::LEASE_MARGIN {
+            let usual = me.timing.suspect_after.mul_f64(me.stretch());
+            if silence.length() >= usual.max(Timing::LEASE + Timing::LEASE_MARGIN) {
                 *beats = 0;
             }
             let report = report_in(pulses[&node.slot].as_ref()?, *node, self.survey, candidates)?;
-            (silence.length() < me.timing.suspect_after.mul_f64(me.stretch())).then_some((*node, report))
+            (silence.length() < usual).then_some((*node, report))
         };
         Ok(candidates.iter().filter_map(report).collect())
     }

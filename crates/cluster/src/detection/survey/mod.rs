@@ -13,6 +13,7 @@
 //! - **Nobody is fenced for silence by a guardian that may be on the smaller side.** But no node stands back for a side that has
 //!   stopped beating (`rivals`).
 //! - **A tie goes against the node that has had trouble with more of its links.**
+//! - **Under strain a missing answer may only be late.** So those go who reach nobody that stays, and otherwise one node at most.
 //! - **An early verdict needs a majority of all members, who are trusted, and whose own links have been sound throughout.** It goes
 //!   by no report whose writer the judge has not seen beating.
 
@@ -41,6 +42,14 @@ const JUDGE_PATIENCE: u32 = 3;
 
 /// No strain makes a survey's length more than this. With the time that it takes to open one, that keeps its verdict within the cap.
 const LENGTH_MAX: Duration = Timing::CAP.checked_div(JUDGE_PATIENCE + 2).unwrap();
+
+/// A first call reads the disk at both ends, so on a very slow one it needs this many of its round trips.
+const ROUND_TRIPS_PER_CALL: u32 = 8;
+
+/// The limit of a survey's length, in working time.
+fn length_limit(node: &Node) -> Duration {
+    LENGTH_MAX.max(node.me.terms.least_latency() * ROUND_TRIPS_PER_CALL)
+}
 
 fn candidates(roster: &Roster) -> Vec<NodeId> {
     roster.members().filter(|(_, state)| State::EVICTABLE.contains(state)).map(|(node, _)| node).collect()

@@ -17,7 +17,7 @@ use allmend_format::view::{Roster, State};
 use rustc_hash::FxBuildHasher;
 
 use super::rivals::Rivals;
-use super::{JUDGE_PATIENCE, LENGTH_MAX, candidates, may_sample, report_in, survey_time};
+use super::{JUDGE_PATIENCE, candidates, length_limit, may_sample, report_in, survey_time};
 use crate::Timing;
 use crate::cluster::Node;
 use crate::liveness::clock::Moment;
@@ -236,7 +236,12 @@ impl<'a> Reporter<'a> {
         if heard != self.report.heard {
             self.last_answer = me.clock.now();
         }
-        let maturity = match me.clock.age(self.last_question).left_of(self.length(), LENGTH_MAX).is_zero() {
+        let maturity = match me
+            .clock
+            .age(self.last_question)
+            .left_of(self.length(), length_limit(self.node))
+            .is_zero()
+        {
             true => Maturity::Final,
             false if self.early_turns().contains(&turn) && self.may_be_hasty() => Maturity::Early,
             false => Maturity::Begun,

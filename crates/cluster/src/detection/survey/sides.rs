@@ -81,6 +81,12 @@ impl<'a> Links<'a> {
         if apart.is_empty() { self.cover_cuts() } else { apart }
     }
 
+    /// Those of `losers` that reach none of the rest.
+    pub fn out_of_reach(&self, losers: &[NodeId]) -> Vec<NodeId> {
+        let stays = Vec::from_iter(self.nodes.iter().map(|node| !losers.contains(node)));
+        self.select(|node| !stays[node] && self.count(node, &stays, true) == 0)
+    }
+
     /// All but the largest side, if each of the others is known not to reach it.
     pub fn cut_off_cleanly(&self) -> Option<Vec<NodeId>> {
         let winners = self.largest_side();
