@@ -72,6 +72,8 @@ pub(crate) struct Observations {
     /// For how long it has owed an acknowledgement.
     pub unanswered: Duration,
     pub is_surveying: bool,
+    /// See [`Registrant::follows_a_wave`].
+    pub follows_a_wave: bool,
     /// The guardian may be the one that is cut off.
     pub lacks_majority: bool,
     /// Another member had begun to fence it.
@@ -128,7 +130,8 @@ pub(crate) fn judge(seen: &Observations, timing: &Timing) -> Verdict {
     let dark = seen
         .is_dark_and_awaited
         .then(|| Evidence { port: Port::Silent, usual: half, ..evidence }.time_left());
-    let short = seen.stated_patience.filter(|_| is_calm && fell_silent_at_once(seen, timing));
+    let short =
+        seen.stated_patience.filter(|_| is_calm && !seen.follows_a_wave && fell_silent_at_once(seen, timing));
     let short = short.and_then(|patience| match seen.word {
         Word::Nothing => Some(if_silent(patience)),
         Word::Awaited(time) => Some(if_silent(patience).max((patience / 3).saturating_sub(time))),
@@ -172,6 +175,7 @@ mod tests {
         unheard: Some(ms(300)),
         unanswered: ms(200),
         is_surveying: false,
+        follows_a_wave: false,
         lacks_majority: false,
         has_fencer: false,
         is_dark_and_awaited: false,

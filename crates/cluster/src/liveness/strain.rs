@@ -22,6 +22,7 @@ use crate::liveness::fading::{Fading, HALF_LIFE, remainder_after};
 use crate::liveness::heartbeat::Pulse;
 use crate::liveness::registrant::Registrant;
 use crate::liveness::ring::next_suspects;
+use crate::liveness::silence::Silence;
 use crate::liveness::terms::{lateness_of, patience_for};
 use crate::{Result, Timing};
 
@@ -45,6 +46,8 @@ pub(crate) struct Strain {
     /// How many have joined or begun to leave, up to the view that was counted last.
     crowd: Fading,
     counted: RefCell<Option<Rc<Roster>>>,
+    /// The view in which the last wave of fences began, and until when another would count as its sequel.
+    wave: Cell<(u64, Instant)>,
 }
 
 /// One heartbeat.
@@ -79,7 +82,14 @@ impl Registrant {
         self.strain.level.get() >= self.timing.beat.as_secs_f64()
     }
 
-    /// Counts those that have joined, or begun to leave, since the last call.
+    /// Whether a node lived to see several others fenced, and fell silent soon after. The work of their recovery may be why, or
+    /// what had held them up. So it is not fenced early, and one wave starts no second.
+    pub fn follows_a_wave(&self, silence: &Silence) -> bool {
+        let (view, until) = self.strain.wave.get();
+        silence.view() >= view && silence.first_seen() < until
+    }
+
+    /// Counts those that have joined, begun to leave, or been fenced since the last call.
     pub fn count_the_crowd(&self) {
         let roster = self.views.roster();
         let before = self.strain.counted.replace(Some(roster.clone()));
@@ -90,6 +100,12 @@ impl Registrant {
         };
         let moving = roster.members().filter(is_moving).count();
         self.strain.crowd.update(|lately| (lately + moving as f64).min(CROWD * STRETCH_MAX));
+
+        let doubted = Vec::from_iter(before.members().filter(|(_, state)| !state.is_trusted()));
+        if doubted.len() >= SEVERAL && doubted.iter().any(|(node, _)| roster.is_over(*node)) {
+            let first = |(view, until)| if now() < until { view } else { roster.head.number };
+            self.strain.wave.update(|last| (first(last), now() + Timing::default().fence_after));
+        }
     }
 
     /// How long to wait for a peer's machine before calling again, where `usual` is enough in calm. A call that is given up too soon
@@ -151,8 +167,11 @@ impl Registrant {
             let (first, seen) = match sightings.remove(node) {
                 Some(it) if it.value == value => (it.first, it.seen),
                 Some(it) if it.value.0 == heartbeat.key => {
-                    let stall = it.stood.saturating_sub(self.timing.beat * 2).min(LOST_MAX);
-                    (self.clock.moment(), stall.max(it.seen).mul_f64(remainder_after(it.last.elapsed())))
+                    let stall = it.stood.saturating_sub(self.timing.beat * 2);
+                    // Those who state anything add up their stalls themselves.
+                    let seen =
+                        if heartbeat.terms.late_ms == 0 { stall + it.seen } else { stall.max(it.seen) };
+                    (self.clock.moment(), seen.min(LOST_MAX).mul_f64(remainder_after(it.last.elapsed())))
                 }
                 _ => (self.clock.moment(), Duration::ZERO),
             };

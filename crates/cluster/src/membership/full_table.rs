@@ -67,12 +67,23 @@ async fn thin_out_sentinel(disk: &Disk, superblock: &Superblock) -> Result<bool>
 async fn make_room(disk: &Disk, superblock: &Superblock, timing: Timing) -> Result<bool> {
     let controls = slots::read_all(disk, superblock, crate::READ_PATIENCE).await?;
     let taken = controls.iter().filter(|(_, control)| control.as_ref().is_some_and(|it| it.tenant.is_some()));
-    let heartbeats = join_all(taken.map(|(slot, _)| heartbeat_in(disk, superblock, *slot))).await;
-    let strain = strain_of(&timing, heartbeats.iter().flatten().map(|it| lateness_of(it.terms)).collect());
-    let looks = controls
-        .into_iter()
-        .map(|(slot, control)| key_if_dead(disk, superblock, timing, strain, slot, control));
-    let mut dead: Vec<_> = join_all(looks).await.into_iter().flatten().collect();
+    let heartbeats =
+        async || join_all(taken.clone().map(|(slot, _)| heartbeat_in(disk, superblock, *slot))).await;
+    let find_dead = async |strain| {
+        let looks =
+            taken.clone().cloned().map(|(slot, it)| key_if_dead(disk, superblock, timing, strain, slot, it));
+        Vec::from_iter(join_all(looks).await.into_iter().flatten())
+    };
+    let before = heartbeats().await;
+    let mut dead = find_dead(Duration::ZERO).await;
+    // What the dead have stated will count when they are fenced. It must not be waited out twice.
+    let count = |heartbeat: &Option<Heartbeat>| heartbeat.as_ref().map(|it| it.count);
+    let living =
+        heartbeats().await.into_iter().zip(&before).filter(|(now, before)| count(now) != count(before));
+    let strain = strain_of(&timing, living.filter_map(|(now, _)| Some(lateness_of(now?.terms))).collect());
+    if !dead.is_empty() && !strain.is_zero() {
+        dead = find_dead(strain).await;
+    }
     while !dead.is_empty() {
         // At random, since a whole farm may be starting at once.
         let key = dead.swap_remove(random() as usize % dead.len());

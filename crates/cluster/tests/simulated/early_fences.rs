@@ -142,6 +142,27 @@ fn a_node_that_is_starved_more_and_more_asks_for_more_time() {
     });
 }
 
+#[test]
+fn one_wave_of_early_fences_starts_no_second() {
+    simulate(8, async || {
+        let (farm, half) = (start(12, 1).await, Vec::from_iter(6..12));
+        half.iter().for_each(|index| farm.host(*index).pause());
+        assert!(time_until_gone(&farm, &half).await < ms(1000));
+        half.iter().for_each(|index| farm.host(*index).kill());
+        farm.mount_all(half.clone()).await;
+        for pause_ms in [2000, 3000, 5000] {
+            sleep(ms(700)).await;
+            half.iter().for_each(|index| farm.host(*index).pause());
+            sleep(ms(pause_ms)).await;
+            half.iter().for_each(|index| farm.host(*index).resume());
+        }
+        sleep(ms(15_000)).await;
+        assert_eq!(farm.members().len(), 12);
+        farm.host(7).pause();
+        assert!(time_until_gone(&farm, &[7]).await < ms(500));
+    });
+}
+
 /// Gives a node a watchdog that says this of it after 60 ms, or says nothing.
 fn start_watchdog(farm: &Farm, index: usize, says_it_lives: Option<bool>) {
     let host = Host::new("watchdog", [10, 9, 9, 9].into());

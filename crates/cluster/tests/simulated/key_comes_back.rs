@@ -7,7 +7,7 @@ use allmend_cluster::{Exclusive, Mending, fence_by_order, format_disk};
 use allmend_disk::ControllerState::{Hung, Optimized, Standby};
 use allmend_disk::Faults;
 use allmend_env::sim::{Fault, Host};
-use allmend_env::{random, sleep};
+use allmend_env::{random, sleep, spawn};
 use allmend_format::slot::{Heartbeat, ReservationKey};
 use allmend_format::{InSector, Plan, SECTOR_BYTES, Superblock};
 use allmend_iscsi::wire::scsi::action;
@@ -108,6 +108,59 @@ fn nor_after_a_pause_as_long_as_a_lease_in_which_the_reservation_is_cleared() {
         sleep(ms(600)).await;
         wake_and_write(&farm, farm.host(0), farm.node(0).disk(), async {}).await;
     });
+}
+
+/// Lets `host` run for less than a round trip of the disk, every 0.7 s, for ever. So each vetting is outrun by the next pause.
+fn starve(farm: &Farm, host: Host) {
+    farm.disk.set_faults(Faults { latency_us: 5000, ..Faults::default() });
+    spawn(async move {
+        loop {
+            host.pause();
+            sleep(ms(700)).await;
+            host.resume();
+            sleep(ms(2)).await;
+        }
+    });
+}
+
+#[test]
+fn a_node_that_never_runs_for_a_whole_round_trip_goes_on_beating() {
+    simulate(8, async || {
+        let farm = Farm::format_array(4, pick(&[1, 2])).await;
+        farm.mount_all([0]).await;
+        starve(&farm, farm.host(0));
+        sleep(ms(5000)).await;
+        let before = farm.node(0).stats().heartbeats;
+        sleep(ms(20_000)).await;
+        assert!(farm.node(0).stats().heartbeats >= before + 5);
+    });
+}
+
+#[test]
+fn but_once_it_is_fenced_it_writes_nothing_else_and_gets_no_lease_though_the_disk_forgets_that() {
+    let reached = simulate(64, async || {
+        let farm = Farm::format(4).await;
+        farm.mount_all([0]).await;
+        let (node, host) = (farm.node(0), farm.host(0));
+        starve(&farm, host);
+        sleep(ms(5000 + random() % 3000)).await;
+        until("it runs", || !host.is_paused()).await;
+        sleep(ms(20)).await;
+        // The disk shows no trace of the fence, not even a unit attention.
+        let (volume, slot) = (&farm.superblock, node.me().slot);
+        let mut control = farm.control(slot);
+        control.tenant.as_mut().unwrap().fenced = true;
+        farm.disk.poke(volume.control_offset(slot), &control.encode(volume.volume, slot.0));
+        let sector = farm.disk.peek(volume.heartbeat_offset(slot), SECTOR_BYTES).try_into().unwrap();
+        let (disk, landed) =
+            (node.disk().clone(), Heartbeat::decode(&sector, volume.volume, slot.0).unwrap().count);
+        let write = host.spawn(async move { disk.write(DATA, vec![1; SECTOR_BYTES].into()).await });
+        assert_eq!(write.await, Err(Error::Fenced));
+        sleep(ms(5000)).await;
+        assert!(farm.disk.peek(DATA, SECTOR_BYTES) == [0; SECTOR_BYTES], "it has written");
+        assert!(node.stats().heartbeats <= landed, "a heartbeat that was sent after the fence has counted");
+    });
+    assert!(reached.contains_key("a heartbeat was vetted after it had landed"));
 }
 
 #[test]

@@ -228,7 +228,8 @@ impl<'a> Judge<'a> {
         // The cut is about as old as a suspicion when the survey opens.
         let age = me.clock.since(self.began.watch) + me.timing.suspect_after;
         let may_go = |node: &NodeId| {
-            let patience = self.silences[node].stated_patience();
+            let patience =
+                self.silences[node].stated_patience().filter(|_| !me.follows_a_wave(&self.silences[node]));
             reports.get(node).is_some_and(|report| report.maturity >= Maturity::Early)
                 && patience.is_some_and(|patience| {
                     age >= patience.max(patience_for(&me.timing, me.clock.lateness()))
