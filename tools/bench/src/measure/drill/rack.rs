@@ -22,13 +22,14 @@ const UNTOUCHED_AIM: Duration = Duration::from_millis(150);
 const UNTOUCHED: usize = 4;
 const FILES_APART: usize = 128;
 
-/// After a crowd has joined, timeouts are stretched for up to this long.
-const UNREST_PER_NODE: Duration = Duration::from_millis(50);
-const UNREST_MAX: Duration = Duration::from_secs(10);
+/// Nobody is fenced early for 3 s after another rack has been, nor for up to 10 s after a crowd has joined.
+const STRAIN_PER_NODE: Duration = Duration::from_millis(50);
+const STRAIN_MIN: Duration = Duration::from_secs(3);
+const STRAIN_MAX: Duration = Duration::from_secs(10);
 
 pub fn lose(cluster: &mut Cluster, options: &Options, turn: usize, signal: Signal) -> Result<Findings> {
     let (nodes, size, mounts) = (cluster.nodes.len(), options.nodes_in_a_rack(), cluster.mounts.clone());
-    let calm_at = Instant::now() + UNREST_MAX.min(UNREST_PER_NODE * nodes as u32);
+    let calm_at = Instant::now() + (STRAIN_PER_NODE * nodes as u32).clamp(STRAIN_MIN, STRAIN_MAX);
     let rack = |number: usize| Vec::from_iter((number % (nodes / size) * size..).take(size));
     let (victims, survivors) = (rack(turn), rack(turn + 1));
     let dir = |on: usize, of: usize| mounts[on].join(format!("drill{turn}/{of}"));
