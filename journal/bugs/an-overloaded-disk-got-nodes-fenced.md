@@ -14,7 +14,7 @@ The fifth fits the rule against [lagging](slow-node-keeps-its-locks.md), which f
 
 ## Fix
 
-While half of a guardian's own last eight heartbeats take over 125 ms, it counts no lag. And it gives a node that answers 24 s, as in times of unrest.
+While half of a guardian's own last eight heartbeats take over 125 ms, it counts no lag. And it gives a node that answers 20 s, as under [strain](../decisions/one-verdict.md).
 
 ## Test
 

@@ -1,10 +1,12 @@
 # Overload outlasts the verdict
 
-**Open.** Found by the simulator's sweep of loads against faults.
+**Open.** Found by the simulator's sweep of loads against faults. [The decision](../decisions/one-verdict.md#figures) has the figures.
 
-**How it shows.** On a disk whose commands take 0.5 s or more, and in a crowd on processors that are ten times too slow, a recovery takes over 30 s. On processors that are 30 times too slow, healthy nodes are fenced.
-
-**Causes.** A recovery is about 26 round trips in a row. A node whose turns come over 0.6 s apart waits for vetting again and again, and writes no heartbeat.
-[The decision](../decisions/one-verdict.md#what-is-left) has the figures.
+| Load | What happens | Why |
+|---|---|---|
+| A disk whose commands take 0.5 s or more | A recovery takes over 30 s. | It is about 26 round trips in a row. |
+| Processors that are 10 to 30 times too slow | A recovery takes 30 to 110 s, and up to 3 of 128 healthy nodes are fenced. | The guardians are slow too. A node that is called by many runs its tasks in order, so its turns come 2 s apart. It then logs in again at each, and writes nothing. |
+| Long stalls, on a volume without `early-fences` | One in eight of the stalled nodes is fenced. | A judge that has not seen the earlier stalls knows of no strain. Such a volume mounts only read-only. |
+| Messages that take up to 0.8 s, while nodes join | A joiner is evicted. | Punctual heartbeats show no strain, and a first call takes several round trips. |
 
 **Tests.** `crates/cluster/tests/simulated/sweep.rs`.

@@ -1,8 +1,5 @@
 # One verdict of death
 
-**Not finished, and not in the tree.** The code, its model and its tests are at 91f113ee, and the paths below are that commit's. To go on with it, apply `git diff 57359f2c 91f113ee`.
-[What is left](#what-is-left) says what must happen before it is merged.
-
 ## The problem
 
 In overload the cluster fenced healthy nodes, and left dead ones for over a minute. Testers (models) showed both on real processes. The causes were rules that patched each other:
@@ -19,6 +16,7 @@ The aim has two halves: only the dead are fenced, and each death is recovered wi
 
 - Each heartbeat states the time that its writer has lately *lost* (`liveness/clock.rs`), in the field that had its lateness. Stalls add up, to 5 s. A steady pace counts once. Only time in which it beats makes it forget.
 - The *strain* is the third largest of those statements (`liveness/strain.rs`). It comes from the disk, so every judge has it, with no past. One node's own word earns it nothing, so a node that stalls and then dies costs no more than any.
+- Two things cannot be stated, and count in the same measure. One is a stall that the judge has seen to end, since 0.2.0 states at most 1 s, and older volumes nothing. The other is a crowd that joins or leaves: 100 ms for each 64.
 - A heartbeat that stands still keeps counting, since the starved are silent too. But it counts only for what it states, and for 20 s.
 - The usual time counts on the watch clock. The strain and the cap count in *working time*: real time, in which a gap between the judge's own heartbeats counts for at most 2 s. They count from when that judge first saw that heartbeat, guardian or not.
 - A port that refuses needs no strain. A node that answers gets the cap if there is any. A failover, or a raised `--fence-after`, outlasts the cap.
@@ -27,30 +25,38 @@ The aim has two halves: only the dead are fenced, and each death is recovered wi
 
 The same figure slows suspicions, surveys (to 12 s at most), calls to peers, and the wait for another fencer. Under strain a member also stands in for far slower guardians after it on the ring.
 
+Three rules go with it:
+
+- **Under strain a survey evicts only those who reach nobody that stays.** Failing that it evicts one node: if all reports are final, if both ends of its cut link are punctual, or if the last survey doubted it too.
+- **One wave of early fences starts no second.** A node whose last heartbeat knew of such a wave, and fell silent within 3 s of it, has the usual time. A wave is the fence of one of three or more suspects. The view's number in the heartbeat tells the second wave from the rest of the first, so a rack goes as quickly as before.
+- **A heartbeat may go ahead of a vetting that pauses keep outrunning.** [Its page](../bugs/a-slow-node-never-beat-again.md) has the argument.
+
 `tools/models/check-verdict` checks the rule, and catches five planted mistakes, in 8 s of a core. It is a model of the arithmetic for one ward and two judges. It has no surveys, no stand-ins and no recovery.
 
 ## Figures
 
 `cargo test -p allmend-cluster --test simulated sweep:: -- --nocapture`. Each cell is the worst time from fault to recovery in seconds, before → after. In bold are the healthy nodes that lost their mounts, over all seeds.
-There are 16 nodes and 4 seeds, but 2 for the two slowest disks and the crowds. A crowd is 128 nodes on four processors, of which four die. "Before" is `2bbb3709`. The rule was tuned on these same seeds. Twelve more, on the rows down to 300 ms, gave no false fence and no recovery over 29 s.
+There are 16 nodes and 4 seeds, but 2 for the two slowest disks and the crowds. A crowd is 128 nodes on four processors, of which four die. "Before" is `5d4ea73c`. The rule was tuned on these same seeds.
 
-| Load | Power loss | Crash and remount | Cut from peers | Cut from the disk | Four more mount |
-|---|--:|--:|--:|--:|--:|
-| Calm | 1.6 → 1.6 | 0.8 → 0.8 | 3.7 → 3.7 | 6.3 → 6.3 | |
-| The victim has just stalled for 0.4 or 2 s | 1.6 → 1.6 | | | | |
-| Four victims have just stalled for 1 s | 18 → 5.7 | | | not run → 21 | |
-| Half stand still for 1.4 s, and run for 0.4 | 37 → 22 | 0.8 → 0.8 | 63 → 17 | 57 → 22 | |
-| Half stand still for 5 s at a time | 42 → 22 | 0.8 → 0.8 | 30 → 17 | 64 → 22 | |
-| For 12 s | 90 → 22 | 0.8 → 0.8 | 17 → 17 | 62 → 22 | **3 → 0** |
-| For 10 s, and the disk stutters | 3.5 → 21, **32 → 0** | 1.2 → 1.1, **32 → 0** | 15 → 15, **32 → 0** | 11 → 21, **32 → 0** | **48 → 0** |
-| A disk of 100 ms | 4.3 → 4.6 | 2.9 → 2.9 | 7.1 → 7.1 | 8.6 → 8.7 | |
-| 300 ms | 15 → 15 | 11 → 12 | 19 → 21 | 32 → 29 | |
-| 500 ms | 24 → 24 | 15 → 15 | 29 → 34 | 37 → 35 | |
-| 1,500 ms | 70 → 61 | 45 → 45 | 87 → 93 | 100 → 61 | |
-| A crowd, up to 10 times too slow | over 120 → 29, **1 → 0** | 13 → 5.8 | over 120 → 27, **1 → 0** | over 120 → 32, **1 → 0** | |
-| Up to 30 times | over 120, **58 → 62** | 18 → 25, **11 → 40** | over 120, **79 → 55** | over 120, **74 → 64** | **3 → 59** |
-
-Of the crate's older tests, one fails: when 1,024 leave at once, one wrong suspicion is raised, and none is allowed. Nobody is fenced for it.
+| Load | Power loss | Crash and remount | Cut from peers | Cut from the disk | One link cut | Four more mount |
+|---|--:|--:|--:|--:|--:|--:|
+| Calm | 1.6 → 1.6 | 0.8 → 0.8 | 3.7 → 3.7 | 6.3 → 6.3 | 6.9 → 6.9 | |
+| The victim has just stalled for 0.4 or 2 s | 1.6 → 1.6 | | | | | |
+| Four victims have just stalled for 1 s | 18 → 5.9 | | | not run → 21 | | |
+| Half stand still for 1.4 s, and run for 0.4 | 37 → 22 | 0.8 → 0.8 | 63 → 17 | 57 → 22 | 61 → 18 | |
+| The same with two controllers | 38 → 22 | 0.8 → 0.8 | 48 → 17 | 99 → 20 | | |
+| Half stand still for 5 s at a time | 42 → 22 | 0.8 → 0.8 | 30 → 17 | 64 → 22 | 47 → 19 | |
+| For 12 s | 90 → 22 | 0.8 → 0.8 | 17 → 17 | 62 → 22 | | **3 → 0** |
+| For 10 s, and the disk stutters | 3.5 → 21, **32 → 0** | 1.2 → 1.1, **32 → 0** | 15 → 15, **32 → 0** | 11 → 21, **32 → 0** | | **48 → 0** |
+| For 10 s, on a volume that states nothing | 1.7 → 20, **32 → 1** | 0.8 → 0.8, **32 → 4** | 4.4 → 13, **32 → 1** | 6.2 → 20, **32 → 1** | | **48 → 6** |
+| Messages take up to 400 ms | 1.8 → 1.8 | 1.0 → 0.8 | 5.6 → 5.5 | 2.9 → 2.1 | 7.4 → 6.9 | |
+| Up to 800 ms | 2.9 → 2.5 | 1.3 → 1.5 | 8.0 → 7.4 | 3.0 → 3.1 | | **3 → 2** |
+| A disk of 100 ms | 4.3 → 4.6 | 2.9 → 2.9 | 7.1 → 7.1 | 8.6 → 8.7 | | |
+| 300 ms | 15 → 14 | 11 → 12 | 19 → 19 | 32 → 28 | 20 → 25 | |
+| 500 ms | 24 → 23 | 15 → 14 | 29 → 29 | 37 → 33 | | |
+| 1,500 ms | 70 → 58 | 45 → 42 | 87 → 89 | 100 → 58 | | |
+| A crowd, up to 10 times too slow | over 120 → 28, **3 → 1** | 13 → 6.5, **2 → 1** | over 120 → 76, **3 → 1** | over 120 → 31, **3 → 1** | | **2 → 1** |
+| Up to 30 times | over 120 → 83, **58 → 0** | 18 → 22, **12 → 1** | over 120 → 107, **79 → 6** | over 120 → 60, **74 → 2** | | **4 → 6** |
 
 **On real processes,** the testers' reproducers, once each, on an unoptimised build. "Before" is their own figure.
 
@@ -77,7 +83,17 @@ Of the crate's older tests, one fails: when 1,024 leave at once, one wrong suspi
 | A survey's limits in working time, and no second round of witnesses | No gain in the crowd: a cut took 40 s before, and 41 and 48 s after. On a disk of 300 ms it fell from 23 to 19 s. |
 | Four witnesses for a slow member | That cut took 26 s. |
 | A slow fencer gets up to 4 s before a reset | A power loss in that crowd fell from 33 to 29 s, measured together with a merge. |
-| No vetting after a pause below 2 s (an experiment, not kept) | In the slowest crowd, mounts alone cost 1 node instead of 69, and a power loss 1 instead of 63, in 65 s. See the first item of what is left. |
+| No vetting after a pause below 2 s (an experiment, not kept) | In the slowest crowd, mounts alone cost 1 node instead of 69, and a power loss 1 instead of 63, in 65 s. It is not safe. |
+| Joiners and leavers count as strain, in place of a separate stretch for leavers | When 1,024 leave at once, no suspicion is raised, where one was. |
+| A stall that the judge has seen counts, the worst of them | On a volume that states nothing, with stalls of 10 s, 8 to 23 nodes were lost for each fault, against 32 to 48. |
+| There they add up | 1 to 6. |
+| The connection lines up right behind its vetting | The slowest crowd lost 202 nodes over all faults, against 280. |
+| A heartbeat goes ahead of an outrun vetting | 13, against 202. A power loss there took 83 s, against over 120. |
+| A survey settles in working time, and the strain is read beside the wards | A cut on a disk of 500 ms took 29 s, against 34. But on one of 1.5 s five healthy nodes were evicted: a first call reads the disk at both ends, and had only 4 s. |
+| A survey gets eight of the disk's round trips, and under strain evicts only for a plain cut | None was evicted there. One cut link among the starved took 32 s, since it needed two surveys. |
+| A cut between two punctual nodes needs only one | 18 s. |
+| A node that is alone in two surveys goes, though its report is not final | A cut in the slow crowd took 76 s, against over 120. |
+| One wave starts no second | Six of twelve rejoining nodes that keep standing still are fenced once, and then not again. Their successors had always been fenced before they could state any lost time. |
 
 ## Wrong guesses
 
@@ -85,6 +101,10 @@ Of the crate's older tests, one fails: when 1,024 leave at once, one wrong suspi
 - *In the slowest crowd they cannot log in again.* Some cannot. But most had a path, and waited for vetting.
 - *Without unrest, 1,024 nodes that start together fence each other.* They did not. It was 1,024 that *leave* together which raised 18 suspicions. Slowing suspicion by the number of leavers left 6, four times as much still 6, and a fading memory of that number 1.
 - *A lower cap would bring the crowd within 30 s.* Its verdicts came after 13 to 16 s of silence. The rest was slow guardians, who took up to 9 s to begin and 15 s to recover. No lower cap was tried.
+- *The slow crowd lost nobody.* The sweep counted mounts that had ended, and a node that hardly runs does not notice its fence. It now goes by the view, which added one to three nodes both before and after.
+- *Volumes without `early-fences` had unrest to protect them.* Stalls of 5 s cost them all eight nodes.
+- *Surveys that found no cut protected a slow network.* With and without that, the figures are the same.
+- *A successor could state the time that its predecessor lost.* Only the node's supervisor knows that it was alive, and a kill must not count. The view's number was simpler.
 - *The watch clock can go.* By reading, lag, void leases, retention, surveys and the peers' timeouts all count on it to be slow. That was not tried.
 
 ## The price
@@ -93,26 +113,16 @@ Of the crate's older tests, one fails: when 1,024 leave at once, one wrong suspi
 - One or two starved machines get no more time than before. Three that had a hiccup and then lose the disk take 20 s, not 6.
 - Under strain a silent death takes about 20 s.
 - Each member that sees strain reads up to 72 heartbeats twice a second, and a stand-in up to 16 more at each look.
-- **The detector is not smaller.** The crate has 220 lines more. Unrest and the second judge are gone. The watch clock, lateness and surveys are not.
+- A second rack that fails within 3 s of the first is recovered in 3 s, not in one.
+- One cut link on a disk of 300 ms took up to 25 s, where it took 20.
+- **The detector is not smaller.** Unrest and two further judges are gone. The watch clock, lateness and surveys are not.
 
 ## What is left
 
-Before it is merged:
-
-0. **`a_thousand_leave_at_once_and_none_is_suspected_for_it` fails.** In the run before the last change, the first suspect was the clerk, 0.4 s into the leave. A watcher that is itself leaving could wait longer.
-1. **A node whose turns come over 0.6 s apart seems never to beat again.** Each such pause asks for vetting (`VETTING_PAUSE_MIN` in `iscsi/src/connection.rs`), and the next pause comes before the write. This is why the slowest crowd fails, and with the cap it fails worse than before. That vetting bears on safety, so it must not just be lengthened. Perhaps a heartbeat that renews no lease may skip it. The logins' fixed timeouts (1, 2.5 and 5 s) come next.
-2. **Three tests of the sweep are marked as known bugs:** the two crowds and the very slow disks. A recovery is about 26 round trips in a row, so no verdict can meet 30 s at 1.5 s each. Surveys on slow disks got 2 to 6 s slower.
-3. **Volumes without the feature `early-fences` state nothing,** so they have no strain, and have lost unrest. Nodes of 0.2.0 state at most 1 s, which gives 7 s, and still judge in the old way. Neither was run.
-4. **A slow network under punctual heartbeats is no strain.** Surveys that found no cut used to lengthen the next. Now nothing does. The sweep lacks that load, and also lossy links, two controllers and LIO.
-5. **Stand-ins can make two fencers, and so a reset of the unit.** The slowest crowd showed one. The sweep counts resets, and the other loads had none.
-6. With four witnesses, a split into many sides may not find the largest. Overload and such a split were not tried together.
-7. Nothing but the strain keeps one wave of early fences from starting the next. The sweep's small clusters do not rejoin.
-8. The five other tests of 1,024 nodes passed before the last change, to leavers, and have not run since. Run those, the crowds on new seeds, the whole file system's simulations, and the system tests. The last three were never run.
-9. Reword F17 and F27 in `tests/promises/list.md`, add a line to `CHANGELOG.md`, and give each bug its page. `tools/bench`'s rack drill still waits for unrest to end.
-
-To finish the one rule:
-
-10. `key_if_dead` in `membership/full_table.rs` is a third judge, with no strain. It only takes a registration.
-11. A stray key or slot is watched twice, so for 40 s under strain. A joiner that is fenced does not join again. A recoverer that dies under strain adds 20 s.
-12. Lateness still sets a rejoining node's terms, beside lost time. Make them one, and then try to drop the watch clock's holds.
-13. A survey still has its own verdict. In overload it should evict only those who reach nobody that stays.
+1. **Three tests of the sweep are marked as known bugs,** each with a limit that it must keep. [Their page](../bugs/overload-outlasts-the-verdict.md) has the causes.
+2. **The first stall of a node that rejoins gets it fenced** if the process is stopped, or the whole machine. After 350 ms that looks just like a lost rack. Its jobs [keep their locks](retained-locks.md) if it lasts less than 3 s.
+3. A recovery is about 26 round trips in a row, so no verdict can meet 30 s at 1.5 s each.
+4. Stand-ins can make two fencers, and so a reset of the unit. The sweep counts resets, and now has none.
+5. With four witnesses, a split into many sides may not find the largest. Overload and such a split were not tried together. Nor were lossy links, or LIO.
+6. A stray key or slot is watched twice, so for 40 s under strain. A joiner that is fenced does not join again. A recoverer that dies under strain adds 20 s.
+7. Lateness still sets a rejoining node's terms, beside lost time. Make them one, and then try to drop the watch clock's holds.
