@@ -7,6 +7,6 @@
 | A disk whose commands take 0.5 s or more | A recovery takes over 30 s. | It is about 26 round trips in a row. |
 | Processors that are 10 to 30 times too slow | A recovery takes 30 to 110 s, and up to 3 of 128 healthy nodes are fenced. | The guardians are slow too. A node that is called by many runs its tasks in order, so its turns come 2 s apart. It then logs in again at each, and writes nothing. |
 | Long stalls, on a volume without `early-fences` | One in eight of the stalled nodes is fenced. | A judge that has not seen the earlier stalls knows of no strain. Such a volume mounts only read-only. |
-| Messages that take up to 0.8 s, while nodes join | A joiner is evicted. | Punctual heartbeats show no strain, and a first call takes several round trips. |
+| Messages that take up to 0.8 s, while nodes join | A healthy member is evicted. | Punctual heartbeats show no strain. Most likely a first call, which takes several round trips, outlasts the survey. |
 
 **Tests.** `crates/cluster/tests/simulated/sweep.rs`.
