@@ -6,9 +6,10 @@ use allmend_format::inode::Flag;
 use allmend_locks::Guard;
 use futures::future::LocalBoxFuture;
 
+use crate::held::Answers;
 use crate::inode::Exclusive;
 use crate::inode::txn::{Edit, Fate};
-use crate::space::{self, Outcome, Reprieve, Reservation, is_stalled};
+use crate::space::{self, Outcome, Prepared, Reprieve, Reservation, is_stalled};
 use crate::{Fs, Lock, Result};
 
 impl space::Files for Fs {
@@ -32,10 +33,14 @@ impl space::Files for Fs {
         Box::pin(async { self.read_quotas().await.is_ok_and(|table| table.version != 0) })
     }
 
-    fn prepare_sweep(&self, orphans: Vec<FileId>) -> LocalBoxFuture<'_, env::Instant> {
+    fn ask_ahead(&self, orphans: Vec<FileId>) -> LocalBoxFuture<'_, Option<Answers>> {
+        Box::pin(self.ask_ahead_of_sweep(orphans))
+    }
+
+    fn prepare_sweep(&self, orphans: Vec<FileId>, answers: Option<Answers>) -> LocalBoxFuture<'_, Prepared> {
         Box::pin(async move {
-            self.find_holders(orphans).await;
-            self.held.pause_until.get()
+            let put_off = self.find_holders(orphans, answers).await;
+            Prepared { put_off, pause_until: self.held.pause_until.get() }
         })
     }
 

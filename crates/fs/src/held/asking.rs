@@ -2,7 +2,10 @@
 //!
 //! A sweep hands its files to the first member, the *gatherer*. That asks about the files of all sweeps in one *round*, through a
 //! *relay* for each group of members. Neither keeps anything, and a round begins after its files were handed in. So a
-//! [`Report`] is as good as the members' own answers, and whoever gets none from such a node does that node's work itself.
+//! [`Report`] is as good as the members' own answers.
+//!
+//! A round costs a question to every member, so ordinary sweeps all wait for the same one, and never ask for themselves
+//! because a gatherer is slow. A sweep that a call waits for gets a round soon, or does the gatherer's work itself.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -20,7 +23,7 @@ use crate::Fs;
 use crate::peers::{Channel, HELD, Question};
 use crate::volume::NoAnswer;
 
-const GATHER: Question<Vec<FileId>, Option<Report>> = Question::new(Channel::GatherHeld).since(13);
+const GATHER: Question<(Vec<FileId>, Haste), Option<Report>> = Question::new(Channel::GatherHeld).since(13);
 const RELAY: Question<(Vec<NodeId>, Vec<FileId>), Report> = Question::new(Channel::RelayHeld).since(13);
 
 /// How long a node that is not silent may take to answer. It is then left out until it has.
@@ -32,14 +35,34 @@ const PATIENCE_PER_HOP: Duration = Duration::from_millis(500);
 /// Up to so many members ask each other.
 const FEW: usize = 8;
 
-const GROUP: usize = 32;
+/// A group is the members of so many slots in a row, so that nobody's coming or going gives the others new relays.
+const GROUP_SLOTS: u16 = 32;
 const GATHERERS_TRIED: usize = 2;
 
-/// Rounds begin this far apart, unless so many files have gathered. A node that is short of room brings that many.
-const ROUND: Duration = Duration::from_millis(100);
+/// Ordinary sweeps that ask are so far apart for each member, and so are their rounds.
+const PERIOD_PER_MEMBER: Duration = Duration::from_millis(10);
+const PERIOD_MAX: Duration = Duration::from_secs(2);
+
+/// Hurried rounds begin this far apart, unless one sweep brings so many files. A node that is short of room does.
+const HURRIED_PERIOD: Duration = Duration::from_millis(100);
 const FILES_WORTH_A_ROUND: usize = 1024;
 
 const FILES_PER_QUESTION: usize = 4096;
+
+/// Whether a call may be waiting for the answer.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Haste {
+    Ordinary,
+    Hurried,
+}
+
+/// Why an ordinary sweep has no report.
+pub(super) enum NoRound {
+    /// The members are few, or the first does not gather.
+    NoGatherer,
+    /// The gatherer is silent or slow. Another will be tried next time.
+    Late,
+}
 
 /// What some nodes have said.
 #[derive(Default, Serialize, Deserialize)]
@@ -66,59 +89,94 @@ pub(super) struct Asking {
     overdue: RefCell<FxHashSet<NodeId>>,
     /// What has been handed in for the next round.
     gathered: RefCell<Vec<(Vec<FileId>, oneshot::Sender<Report>)>>,
-    next_round: Cell<Instant>,
+    last_round: Cell<Instant>,
+    next_round: Cell<Option<Instant>>,
 }
 
 impl Fs {
-    /// Asks this node about all `orphans`, and every other about those that it may have `heard_of`.
-    pub(super) async fn ask_members(&self, orphans: &[FileId], heard_of: &[FileId]) -> Report {
-        let (me, members) = (self.cluster.me(), self.members());
-        let ask_others = async |files: &[FileId]| {
-            let gatherers = if members.len() > FEW { GATHERERS_TRIED } else { 0 };
-            for gatherer in self.prompt_among(&members).into_iter().take(gatherers) {
-                let files = files.to_vec();
-                let ask = async move |fs: Rc<Fs>| match gatherer == me {
-                    true => fs.hand_in(files).await,
-                    false => fs.ask(gatherer, GATHER, &files).await.ok()?,
-                };
-                match self.unless_mute(gatherer, PATIENCE + 2 * PATIENCE_PER_HOP, ask).await {
-                    Some(report) => return report,
-                    None => reached("a sweep did without its gatherer"),
+    pub(super) fn period_of_rounds(&self) -> Duration {
+        PERIOD_MAX.min(PERIOD_PER_MEMBER * self.cluster.view().members.len() as u32)
+    }
+
+    pub(super) async fn ask_here(&self, files: &[FileId]) -> Report {
+        in_parts(files, |files| self.ask_one(self.cluster.me(), files)).await
+    }
+
+    /// Has all members asked about `files` in the next ordinary round.
+    pub(super) async fn ask_in_next_round(&self, files: &[FileId]) -> Result<Report, NoRound> {
+        let gatherer = *self.gatherers().first().ok_or(NoRound::NoGatherer)?;
+        self.ask_gatherer(gatherer, files, Haste::Ordinary).await
+    }
+
+    /// Has the other members asked about `files` without delay.
+    pub(super) async fn ask_others(&self, files: &[FileId]) -> Report {
+        let ask = async |files| {
+            for gatherer in self.gatherers().into_iter().take(GATHERERS_TRIED) {
+                if let Ok(report) = self.ask_gatherer(gatherer, files, Haste::Hurried).await {
+                    return report;
                 }
             }
-            self.ask_in_groups(&Vec::from_iter(members.iter().copied().filter(|it| *it != me)), files).await
+            let others = self.members().into_iter().filter(|it| *it != self.cluster.me());
+            self.ask_in_groups(&Vec::from_iter(others), files).await
         };
-        let (own, others) = futures::join!(
-            join_all(orphans.chunks(FILES_PER_QUESTION).map(|files| self.ask_one(me, files))),
-            join_all(heard_of.chunks(FILES_PER_QUESTION).map(ask_others)),
-        );
-        own.into_iter().chain(others).collect()
+        in_parts(files, ask).await
+    }
+
+    fn gatherers(&self) -> Vec<NodeId> {
+        let members = self.members();
+        if members.len() > FEW { self.prompt_among(&members) } else { Vec::new() }
+    }
+
+    async fn ask_gatherer(
+        &self,
+        gatherer: NodeId,
+        files: &[FileId],
+        haste: Haste,
+    ) -> Result<Report, NoRound> {
+        let patience = match haste {
+            Haste::Ordinary => PERIOD_MAX + PATIENCE + 2 * PATIENCE_PER_HOP,
+            Haste::Hurried => PATIENCE + 2 * PATIENCE_PER_HOP,
+        };
+        let files = files.to_vec();
+        let ask = async move |fs: Rc<Fs>| match gatherer == fs.cluster.me() {
+            true => Some(fs.hand_in(files, haste).await),
+            false => Some(fs.ask(gatherer, GATHER, &(files, haste)).await.ok().flatten()),
+        };
+        let answer = self.unless_mute(gatherer, patience, ask).await.ok_or(NoRound::Late);
+        let report = answer.and_then(|report| report.ok_or(NoRound::NoGatherer));
+        report.inspect_err(|_| reached("a sweep did without its gatherer"))
     }
 
     /// Has `files` asked about in the next round.
-    async fn hand_in(&self, files: Vec<FileId>) -> Option<Report> {
+    async fn hand_in(&self, files: Vec<FileId>, haste: Haste) -> Option<Report> {
+        failpoint("fs.held.handed_in").await;
         let (asking, (sender, report)) = (&self.held.asking, oneshot::channel());
-        let is_urgent = files.len() >= FILES_WORTH_A_ROUND;
+        let period = match haste {
+            _ if files.len() >= FILES_WORTH_A_ROUND => Duration::ZERO,
+            Haste::Hurried => HURRIED_PERIOD,
+            Haste::Ordinary => self.period_of_rounds(),
+        };
         asking.gathered.borrow_mut().push((files, sender));
-        if is_urgent || asking.gathered.borrow().len() == 1 {
-            let (fs, due) = (self.strong(), if is_urgent { now() } else { asking.next_round.get() });
+        let (fs, due) = (self.this.clone(), now().max(asking.last_round.get() + period));
+        if asking.next_round.get().is_none_or(|planned| due < planned) {
+            asking.next_round.set(Some(due));
             spawn(async move {
                 sleep_until(due).await;
-                fs.make_round().await;
+                if let Some(fs) = fs.upgrade().filter(|fs| fs.held.asking.next_round.get() == Some(due)) {
+                    fs.make_round().await;
+                }
             });
         }
         report.await.ok()
     }
 
     async fn make_round(&self) {
-        let gathered = self.held.asking.gathered.take();
-        if gathered.is_empty() {
-            return;
-        }
-        self.held.asking.next_round.set(now() + ROUND);
+        let asking = &self.held.asking;
+        let gathered = asking.gathered.take();
+        asking.last_round.set(now());
+        asking.next_round.set(None);
         let (members, files) = (self.members(), Vec::from_iter(gathered.iter().flat_map(|it| it.0.clone())));
-        let parts = files.chunks(FILES_PER_QUESTION).map(|files| self.ask_in_groups(&members, files));
-        let Report { held, mute } = join_all(parts).await.into_iter().collect();
+        let Report { held, mute } = in_parts(&files, |files| self.ask_in_groups(&members, files)).await;
         let held = FxHashSet::from_iter(held);
         for (mut files, sender) in gathered {
             files.retain(|file| held.contains(file));
@@ -139,7 +197,8 @@ impl Fs {
             }
             self.ask_each(group, files).await
         };
-        join_all(nodes.chunks(GROUP).map(ask_group)).await.into_iter().collect()
+        let groups = nodes.chunk_by(|a, b| a.slot.0 / GROUP_SLOTS == b.slot.0 / GROUP_SLOTS);
+        join_all(groups.map(ask_group)).await.into_iter().collect()
     }
 
     async fn ask_each(&self, nodes: &[NodeId], files: &[FileId]) -> Report {
@@ -216,7 +275,14 @@ impl Fs {
 
     pub(crate) fn serve_held_files(&self) {
         self.serve(HELD, async |fs, _, files| fs.held_here(files).await);
-        self.serve(GATHER, async |fs, _, files| fs.hand_in(files).await);
+        self.serve(GATHER, async |fs, _, (files, haste)| fs.hand_in(files, haste).await);
         self.serve(RELAY, async |fs, _, (nodes, files)| fs.ask_each(&nodes, &files).await);
     }
+}
+
+async fn in_parts<'a, F: Future<Output = Report>>(
+    files: &'a [FileId],
+    ask: impl Fn(&'a [FileId]) -> F,
+) -> Report {
+    join_all(files.chunks(FILES_PER_QUESTION).map(ask)).await.into_iter().collect()
 }

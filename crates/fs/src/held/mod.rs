@@ -10,19 +10,14 @@
 mod asking;
 
 use std::cell::{Cell, RefCell};
-use std::time::Duration;
 
 use allmend_cluster::Standing;
 use allmend_env::{Instant, now};
 use allmend_format::{FileId, NodeId};
 use rustc_hash::FxHashSet;
 
-use self::asking::{Asking, Report};
+use self::asking::{Asking, NoRound, Report};
 use crate::{Fs, Lock};
-
-/// A sweep that has asked is followed by a pause of so much for each member. That bounds the questions which a gatherer gets.
-const PAUSE_PER_MEMBER: Duration = Duration::from_millis(10);
-const PAUSE_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Held {
@@ -38,23 +33,77 @@ impl Held {
     }
 }
 
+/// What the other nodes have said of some orphans.
+#[derive(Default)]
+pub(crate) struct Answers {
+    about: FxHashSet<FileId>,
+    report: Report,
+    /// Whether some mount may have been without a node that could answer for it.
+    has_missed_kernel: bool,
+}
+
 impl Fs {
+    /// Waits for the round that ordinary sweeps share. `None` if the sweep of these `orphans` is to ask for itself.
+    pub(crate) async fn ask_ahead_of_sweep(&self, mut orphans: Vec<FileId>) -> Option<Answers> {
+        orphans.retain(|file| self.ledger.borrow().lists(*file) && self.may_be_known_elsewhere(*file));
+        if orphans.is_empty() {
+            return None;
+        }
+        let (report, has_missed_kernel) = self.minding_upgrades(self.ask_in_next_round(&orphans)).await;
+        match report {
+            Ok(report) => {
+                // The next question is then in time for the next round.
+                self.held.pause_until.set(now() + self.period_of_rounds() / 2);
+                Some(Answers { about: FxHashSet::from_iter(orphans), report, has_missed_kernel })
+            }
+            Err(NoRound::Late) => Some(Answers::default()),
+            Err(NoRound::NoGatherer) => None,
+        }
+    }
+
+    async fn ask_now(&self, orphans: &[FileId]) -> Answers {
+        if orphans.is_empty() {
+            return Answers::default();
+        }
+        self.held.pause_until.set(now() + self.period_of_rounds());
+        let (report, has_missed_kernel) = self.minding_upgrades(self.ask_others(orphans)).await;
+        Answers { about: orphans.iter().copied().collect(), report, has_missed_kernel }
+    }
+
+    /// The outcome of `asking`, and whether that may have met an upgrade.
+    async fn minding_upgrades<T>(&self, asking: impl Future<Output = T>) -> (T, bool) {
+        let (members, was_in_upgrade) = (self.members(), self.may_be_in_upgrade().await);
+        let outcome = asking.await;
+        // An upgrade that has begun and ended meanwhile has brought a new member.
+        let has_newcomer = || self.members().iter().any(|it| members.binary_search(it).is_err());
+        (outcome, was_in_upgrade || self.may_be_in_upgrade().await || has_newcomer())
+    }
+
     /// Brings [`Held`] up to date for these `orphans`. Those that are asked need no lock for their answer.
-    pub(crate) async fn find_holders(&self, mut orphans: Vec<FileId>) {
+    ///
+    /// With `answers` from the round that has just ended, it asks no other node, and returns the orphans that need the next.
+    pub(crate) async fn find_holders(
+        &self,
+        mut orphans: Vec<FileId>,
+        answers: Option<Answers>,
+    ) -> Vec<FileId> {
         self.held.files.borrow_mut().retain(|file| self.ledger.borrow().lists(*file));
         orphans.retain(|file| self.ledger.borrow().lists(*file));
+        let is_unasked = |file: &mut FileId| {
+            answers.as_ref().is_some_and(|it| !it.about.contains(file)) && self.may_be_known_elsewhere(*file)
+        };
+        let unasked = orphans.extract_if(.., is_unasked).collect();
         let (heard_of, unheard_of): (Vec<_>, Vec<_>) =
             orphans.iter().partition(|file| self.may_be_known_elsewhere(**file));
-        if !heard_of.is_empty() {
-            self.held.pause_until.set(now() + PAUSE_MAX.min(PAUSE_PER_MEMBER * self.members().len() as u32));
-        }
-        let members = self.members();
-        let was_in_upgrade = !heard_of.is_empty() && self.may_be_in_upgrade().await;
-        let Report { held: found, mute } = self.ask_members(&orphans, &heard_of).await;
-        // An upgrade that has begun and ended meanwhile has brought a new member.
-        let has_missed_kernel = was_in_upgrade
-            || !heard_of.is_empty()
-                && (self.may_be_in_upgrade().await || self.members().iter().any(|it| !members.contains(it)));
+        let others = async {
+            match answers {
+                Some(answers) => answers,
+                None => self.ask_now(&heard_of).await,
+            }
+        };
+        let (own, Answers { report, has_missed_kernel, .. }) =
+            futures::join!(self.ask_here(&orphans), others);
+        let Report { held: found, mute } = Report::from_iter([own, report]);
 
         let view = self.cluster.view();
         let is_unfenced = |node: &NodeId| view.standing(*node).is_some_and(|it| it != Standing::Expired);
@@ -70,6 +119,7 @@ impl Fs {
             orphans.iter().for_each(|file| _ = held.remove(file));
         }
         held.extend(found);
+        unasked
     }
 
     /// Whether another node's kernel may have an inode for `file`.

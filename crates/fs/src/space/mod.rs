@@ -45,12 +45,13 @@ use futures::future::LocalBoxFuture;
 pub(crate) use self::groups::is_stalled;
 pub(crate) use self::ledger::Ledger;
 pub(crate) use self::lock_waits::{LockWaits, Prize};
-pub(crate) use self::orphan::{Orphans, Outcome, has_unfinished_work};
+pub(crate) use self::orphan::{Orphans, Outcome, Prepared, has_unfinished_work};
 pub(crate) use self::pool::{Claim, Pool, Reservation};
 pub use self::reprieve::Reprieve;
 pub use self::shortage::TRASH_FULL_PERCENT;
 pub use self::unmap::Unmapping;
 pub use self::usage::read_usage;
+use crate::held::Answers;
 use crate::quota::Quotas;
 use crate::volume::Volume;
 use crate::{Error, Result};
@@ -86,8 +87,11 @@ pub(crate) trait Files {
     /// Tries again to read the quota file. False if this node still has no copy. Not for rounds.
     fn has_read_quotas(&self) -> LocalBoxFuture<'_, bool>;
 
-    /// Must precede work on these `orphans`. Says when it should next be called, unless space is short.
-    fn prepare_sweep(&self, orphans: Vec<FileId>) -> LocalBoxFuture<'_, allmend_env::Instant>;
+    /// Asks about the `orphans` of a sweep that no call waits for. That is cheap, but takes up to seconds.
+    fn ask_ahead(&self, orphans: Vec<FileId>) -> LocalBoxFuture<'_, Option<Answers>>;
+
+    /// Must precede work on these `orphans`. Any `answers` must be newer than the last sweep.
+    fn prepare_sweep(&self, orphans: Vec<FileId>, answers: Option<Answers>) -> LocalBoxFuture<'_, Prepared>;
 
     /// The exclusive lock of `file`, if it can be had and used without a wait.
     fn try_lock(&self, file: FileId) -> Option<Guard>;

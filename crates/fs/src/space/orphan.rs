@@ -28,6 +28,7 @@ use super::reprieve::Reprieves;
 use super::spared::Spared;
 use super::unanswered::Unanswered;
 use super::{Ledger, Prize};
+use crate::held::Answers;
 use crate::quota::Sweep;
 use crate::{Error, Interrupt, Lock, Result};
 
@@ -55,8 +56,8 @@ pub(crate) struct Orphans {
     queue: RefCell<BTreeMap<(Instant, FileId), Duration>>,
     /// Signalled when an orphan becomes the first one due.
     listed: Notify,
-    /// Held through a sweep, so that whoever starts the next knows that the last has ended.
-    turn: tokio::sync::Mutex<()>,
+    /// Held through a sweep, so that whoever starts the next knows that the last has ended. It counts the sweeps.
+    turn: tokio::sync::Mutex<u64>,
     /// When the next ordinary sweep may begin.
     pause_until: Cell<Instant>,
     /// How many orphans the last sweep of everything could not work off.
@@ -173,6 +174,17 @@ impl Orphans {
         self.spared.would_yield(file) || self.unanswered.keeps(file)
     }
 
+    /// Whether a quota is waiting for some orphan.
+    fn has_hurried(&self) -> bool {
+        self.queue.borrow().first_key_value().is_some_and(|((due, _), _)| *due == Instant::ZERO)
+    }
+
+    /// Those that an ordinary sweep would take now.
+    fn due(&self) -> Vec<FileId> {
+        let (queue, now) = (self.queue.borrow(), env::now());
+        queue.keys().take_while(|(due, _)| *due <= now).take(SWEEP_FILES_MAX).map(|(_, file)| *file).collect()
+    }
+
     fn pop(&self, due_by: Instant) -> Option<(FileId, Duration)> {
         let mut queue = self.queue.borrow_mut();
         let ((_, file), waited) = queue.first_entry().filter(|first| first.key().0 <= due_by)?.remove_entry();
@@ -209,6 +221,20 @@ pub(crate) enum Outcome {
     Away,
 }
 
+/// What a sweep is told before its work.
+pub(crate) struct Prepared {
+    /// The orphans that it must leave to the next.
+    pub put_off: Vec<FileId>,
+    /// When that should begin, unless space is short.
+    pub pause_until: Instant,
+}
+
+/// What was asked ahead of an ordinary sweep, and how many sweeps there had been by then.
+struct Ahead {
+    answers: Answers,
+    sweeps: u64,
+}
+
 /// How a sweep ended.
 struct Swept {
     /// The orphans that it had to leave.
@@ -239,8 +265,9 @@ impl Allocator {
             match first.map(|due| due.saturating_duration_since(env::now())) {
                 None => self.orphans.listed.notified().await,
                 Some(Duration::ZERO) => {
+                    let ahead = self.ask_ahead().await;
                     let Some(turn) = self.background_turn() else { return };
-                    let is_cut_short = self.sweep(Duration::ZERO, SWEEP_FILES_MAX).await.is_cut_short;
+                    let is_cut_short = self.sweep(Duration::ZERO, SWEEP_FILES_MAX, ahead).await.is_cut_short;
                     drop(turn);
                     if !is_cut_short {
                         env::sleep_until(self.orphans.pause_until.get().max(env::now() + ROUND)).await;
@@ -251,12 +278,19 @@ impl Allocator {
         }
     }
 
+    /// Asks about the orphans that are due. It holds no turn meanwhile, so neither a call nor an unmount waits for it.
+    async fn ask_ahead(&self) -> Option<Ahead> {
+        let sweeps = *self.orphans.turn.lock().await;
+        let files = self.files().ok().filter(|_| !self.orphans.has_hurried())?;
+        Some(Ahead { answers: files.ask_ahead(self.orphans.due()).await?, sweeps })
+    }
+
     /// Works off every orphan now, without grace, and says which it had to leave. Unless `busy` says to skip
     /// them, it waits for the tasks that it leaves work to.
     pub(super) async fn sweep_all(&self, busy: Busy) -> Vec<FileId> {
         // The work is the node's, though a call may have begun it.
         let Swept { mut left, away, .. } =
-            Interrupt::default().scope(self.sweep(RETRY_MAX, usize::MAX)).await;
+            Interrupt::default().scope(self.sweep(RETRY_MAX, usize::MAX, None)).await;
         if busy != Busy::Skip {
             // An earlier sweep's tasks count too. If all locks are away, those have every orphan that this one has not seen.
             let away = FxHashSet::from_iter(away.into_iter().chain(self.lock_waits.awaited(Prize::Orphan)));
@@ -274,7 +308,7 @@ impl Allocator {
 
     /// Works off the orphans that are due, without waiting for the next sweep.
     pub(crate) async fn sweep_due(&self) {
-        self.sweep(Duration::ZERO, usize::MAX).await;
+        self.sweep(Duration::ZERO, usize::MAX, None).await;
     }
 
     /// Waits for the task to which a sweep has left `file`, if there is one.
@@ -298,18 +332,31 @@ impl Allocator {
     }
 
     /// Looks at the orphans that are due within `horizon`, up to `files_max`.
-    async fn sweep(&self, horizon: Duration, files_max: usize) -> Swept {
-        let _turn = self.orphans.turn.lock().await;
+    async fn sweep(&self, horizon: Duration, files_max: usize, ahead: Option<Ahead>) -> Swept {
+        let mut turn = self.orphans.turn.lock().await;
+        // A sweep that has come between has newer answers, which these must not undo.
+        let answers =
+            ahead.filter(|_| !self.orphans.has_hurried()).map(|ahead| match ahead.sweeps == *turn {
+                true => ahead.answers,
+                false => Answers::default(),
+            });
+        *turn += 1;
         let due_by = env::now() + horizon;
         let mut seen = FxHashSet::default();
-        let due: Vec<_> = std::iter::from_fn(|| self.orphans.pop(due_by))
+        let mut due: Vec<_> = std::iter::from_fn(|| self.orphans.pop(due_by))
             .filter(|(file, _)| seen.insert(*file))
             .take(files_max)
             .collect();
-        let is_cut_short = due.len() == files_max;
         if let Some(files) = self.files().ok().filter(|_| !due.is_empty()) {
-            self.orphans.pause_until.set(files.prepare_sweep(due.iter().map(|it| it.0).collect()).await);
+            let Prepared { put_off, pause_until } =
+                files.prepare_sweep(due.iter().map(|it| it.0).collect(), answers).await;
+            self.orphans.pause_until.set(pause_until);
+            let put_off = FxHashSet::from_iter(put_off);
+            for (file, waited) in due.extract_if(.., |(file, _)| put_off.contains(file)) {
+                self.orphans.schedule_at(file, due_by, waited);
+            }
         }
+        let is_cut_short = due.len() == files_max;
         let away = RefCell::new(Vec::new());
         let work = futures::stream::iter(due).map(async |(file, waited)| match self.look_at(file).await {
             Ok(Outcome::Away | Outcome::Progress) => {

@@ -33,6 +33,7 @@ mod retired_blocks;
 mod rig;
 mod room_to_replay;
 mod round_trips;
+mod rounds;
 mod runaways;
 mod seams;
 mod set_aside;

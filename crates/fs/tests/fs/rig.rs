@@ -1,6 +1,7 @@
 //! A simulated disk with a volume on it, and nodes that mount it.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
 use std::rc::Rc;
 use std::time::Duration;
@@ -20,6 +21,7 @@ pub const MIB: u64 = 1 << 20;
 pub struct Rig {
     pub disk: SimDisk,
     nodes: RefCell<Vec<Node>>,
+    host_numbers: RefCell<BTreeSet<u16>>,
 }
 
 /// A mounted node.
@@ -73,7 +75,7 @@ fn play(controllers: u16, seed: u64, plan: Plan, volume_bytes: u64, test: Test) 
     Sim::new(seed).block_on(async {
         let host = Host::new("disk", Ipv4Addr::new(10, 0, 1, 1).into());
         let disk = SimDisk::with_controllers(host, volume_bytes, controllers);
-        let rig = Rig { disk, nodes: RefCell::default() };
+        let rig = Rig { disk, nodes: RefCell::default(), host_numbers: RefCell::default() };
         allmend_fs::mkfs(&connect(&rig.disk).await, plan, false).await.unwrap();
         test(&rig, []).await;
         for node in rig.nodes.take() {
@@ -95,7 +97,8 @@ impl Rig {
     }
 
     pub async fn mount_with(&self, config: Config) -> Node {
-        let number = allmend_env::random() as u16;
+        let mut numbers = std::iter::repeat_with(|| allmend_env::random() as u16);
+        let number = numbers.find(|it| self.host_numbers.borrow_mut().insert(*it)).unwrap();
         let host =
             Host::new(format!("node{number}"), Ipv4Addr::from_bits(0x0a01_0000 | u32::from(number)).into());
         let disk = self.disk.clone();
