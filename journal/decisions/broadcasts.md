@@ -64,7 +64,41 @@ A sweep that gets no report tries the next member, and then asks for itself. Tha
 On 40 real nodes, 100 operations of `farm --scale 0.1` had 46.2 such questions and now have 10.7, each with its answer (one run each, at 3,500 and 3,000 operations a second).
 The ten rounds a second cost the same at any rate: [on 64 nodes at 60,000](cold-reads.md#on-64-nodes) the questions fell from 11.5 to 1.2. More nodes were not run.
 
-A sweep now waits up to 0.1 s longer on a busy cluster. A gatherer that is slow but not silent costs 6 s, once. What still grows is the bytes: each node reads the id of every shared file that is removed anywhere.
+A sweep then waited up to 0.1 s longer on a busy cluster. A gatherer that is slow but not silent costs 6 s, once. What still grows is the bytes: each node reads the id of every shared file that is removed anywhere.
+
+### One round for all ordinary sweeps
+
+Two things were left. Ten rounds a second cost each node 20 messages a second, however few files it removed. And **the broadcast came back under overload:** a sweep that had no report from two gatherers asked for itself, so all did at once.
+
+Now a sweep that no call waits for hands its files in *before* it takes its turn, and waits for the next ordinary round. Those are 10 ms apart for each member, and 2 s at most. It holds nothing meanwhile, which is what had ruled out rare rounds.
+If the gatherer is late, the sweep leaves those files and tries the next member. It does not count them as unanswered, since a full disk gives such files up, and a healthy node may hold them. A sweep that a call waits for asks as before.
+
+Simulated, each node removes a file a second that another has seen (`crates/fs/tests/fs/rounds.rs`, with `ALLMEND_NODES`; one seed). Each question has an answer.
+
+| | 64 nodes | 256 | 1,024 |
+|---|--:|--:|--:|
+| Questions for a file, before | 10.9 | 7.2 | 7.2 |
+| ... now, which is the rare rounds' gain | **2.7** | **1.3** | **1.3** |
+| The first two members gather nothing for 20 s: before | 13.2 | 33.2 | 110.1 |
+| ... now | **1.8** | **1.4** | **1.7** |
+| Nodes that then ask many others, before | 64 | 256 | 1,024 |
+| ... now, which is the gain of not falling back | **4** | **10** | **34** |
+
+Any other node needs one connection for sweeps, and its relay's. A group is now 32 slots, and no longer 32 members, so a departure gives no other group a new relay. That was not measured.
+
+**It costs** time until space comes back: half a period more, so 0.3 s on 64 nodes and 1 s from 200 on. A file that no other node can know waits no longer than it did.
+
+**Answers must not be older than the last sweep.** A hurried sweep can come between the question and its use, and learn of a holder. The ordinary one then drops its answers.
+
+| Weighed | Why not |
+|---|---|
+| All sweep at the same time of day | Nothing to send, but it leans on clocks that nothing else needs to agree. |
+| The gatherer releases all sweeps at once, and they ask as before | Twice the messages for a sweep, and every straggler starts a round. So it fails under load. |
+| The sweep waits in its turn, and a call interrupts it | An unmount would have to interrupt it too. |
+
+**What still grows.** A round asks every member, so a lone removal on an idle cluster costs a question for each. The gatherer has a connection to every node that removes. While calls wait for room, there are up to ten rounds a second, and those sweeps still ask for themselves if two gatherers are late.
+
+A wrong guess: that the 43% of all messages on 256 machines was still there. That run was older than the gatherer.
 
 **A file that nobody else can know** is asked about nowhere, and gets no grace. For a while a node's own lookup counted as showing a file to others, so that almost none was such a file.
 The first mend counted only an owner's answers to other nodes, and passed the tests. But the mistake had been covering a case: another node reads the directory under its own lock, gives its kernel a placeholder, and its request for the file's lock is still on its way.
