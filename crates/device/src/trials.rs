@@ -86,8 +86,9 @@ pub trait Trials: OtherMachine {
     async fn try_beside_nodes(&self, other: &dyn OtherMachine, is_alone: bool) -> Result<Vec<Finding>>;
 
     /// Whether only one of several compare-and-writes wins, if they take no turns. It leaves random bytes in the sector at `scratch_offset`, which
-    /// others may use for the same at the same time. This handle must be registered.
-    async fn try_swaps(&self, scratch_offset: u64) -> Result<Finding>;
+    /// others may use for the same at the same time. This handle must be registered. If it takes turns, that matters only where it
+    /// `has_rival_out_of_turn`.
+    async fn try_swaps(&self, scratch_offset: u64, has_rival_out_of_turn: bool) -> Result<Finding>;
 
     /// Whether a login from `source`, which is a second address of this machine, ends a session that came from the first.
     async fn try_second_address(&self, source: IpAddr) -> Result<Finding>;

@@ -244,13 +244,8 @@ impl Device for Initiator {
         expected: &[u8; SECTOR_BYTES],
         new: &[u8; SECTOR_BYTES],
     ) -> Result<Swap> {
-        self.swap(
-            offset,
-            expected,
-            new,
-            self.shared.key.get().filter(|_| self.shared.session.0.takes_turns()),
-        )
-        .await
+        let needs_turn = self.shared.session.0.needs_turn().await?;
+        self.swap(offset, expected, new, self.shared.key.get().filter(|_| needs_turn)).await
     }
 
     fn takes_turns(&self) -> bool {

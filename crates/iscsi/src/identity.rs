@@ -22,6 +22,9 @@ const LUN_NAMES: [(u8, &str); 5] =
     [(0x03, "naa."), (0x02, "eui."), (0x0a, "uuid."), (0x08, ""), (0x01, "t10.")];
 const RELATIVE_TARGET_PORT: u8 = 0x14;
 const TARGET_PORT_GROUP: u8 = 0x15;
+/// The kinds that LIO gives, in its order, whatever it is set to call itself (`spc_emulate_evpd_83`): the vendor's name for the
+/// LUN, those two, a logical unit group, and the port's name.
+const LIOS_DESIGNATORS: [u8; 5] = [0x01, RELATIVE_TARGET_PORT, TARGET_PORT_GROUP, 0x06, 0x18];
 
 /// What a portal says of one LUN.
 #[derive(Clone, Default)]
@@ -33,6 +36,8 @@ pub(crate) struct Identity {
     pub relative_port: Option<u16>,
     /// The port's ALUA group. Ports that fail over together share one, so it stands for the controller.
     pub controller: Option<u16>,
+    /// Whether the page is laid out as Linux's LIO does it.
+    pub is_like_lios: bool,
 }
 
 impl Identity {
@@ -53,8 +58,10 @@ impl Identity {
         let of_kind = |kind: u8| designators(page).filter(move |designator| designator[1] & 0x3f == kind);
         let number_of = |kind| of_kind(kind).next().map(|designator| number(designator, 6, 2) as u16);
         let names_of = |(kind, prefix)| of_kind(kind).map(move |it| format!("{prefix}{}", spell(it)));
+        let kinds = Vec::from_iter(designators(page).map(|designator| designator[1] & 0x3f));
         Identity {
             has_lun: true,
+            is_like_lios: kinds.windows(LIOS_DESIGNATORS.len()).any(|kinds| kinds == LIOS_DESIGNATORS),
             names: LUN_NAMES.into_iter().flat_map(names_of).collect(),
             relative_port: number_of(RELATIVE_TARGET_PORT),
             controller: number_of(TARGET_PORT_GROUP),

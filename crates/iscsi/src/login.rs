@@ -243,14 +243,15 @@ impl Portal {
         target: Option<&str>,
     ) -> io::Result<Outcome> {
         let mut negotiation = Negotiation::new(options, target);
-        let (mut present, mut keys, mut is_private) = (stage::SECURITY, negotiation.introduction(), false);
-        for _ in 0..ROUNDS_MAX {
+        let ((mut present, mut keys), mut is_private) = (negotiation.introduction(), false);
+        for round in 0..ROUNDS_MAX {
             let next = if present == stage::SECURITY { stage::OPERATIONAL } else { stage::FULL_FEATURE };
             let request = Header::new(opcode::LOGIN_REQUEST).with_isid(self.isid);
             // We always ask to move on. A target that wants CHAP first declines.
             let request = request.with_stages(present, Some(next));
             let answered = link.exchange(request, &keys, opcode::LOGIN_RESPONSE).await;
-            let (header, answer) = answered.map_err(|error| explain_hang_up(error, present))?;
+            let (header, answer) =
+                answered.map_err(|error| explain_hang_up(error, round == 0 || present == stage::SECURITY))?;
             self.times_heard.update(|count| count + 1);
             if header.login_status() != 0 {
                 return refusal(header.login_status(), &answer);
@@ -269,7 +270,7 @@ impl Portal {
                 }
                 return Ok(Outcome::LoggedIn);
             }
-            (present, keys) = (stage::OPERATIONAL, negotiation.proposal());
+            (present, keys) = (stage::OPERATIONAL, negotiation.propose(Keys::default()));
         }
         Err(violation("the login does not end"))
     }
@@ -310,9 +311,9 @@ fn portals_of(target: &str, answer: &Keys) -> Vec<(SocketAddr, TargetPort)> {
 }
 
 /// Adds advice to a hang-up during authentication. That is how LIO refuses a login that offers no secret.
-fn explain_hang_up(error: io::Error, login_stage: u8) -> io::Error {
+fn explain_hang_up(error: io::Error, is_authenticating: bool) -> io::Error {
     if !matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset)
-        || login_stage != stage::SECURITY
+        || !is_authenticating
     {
         return error;
     }

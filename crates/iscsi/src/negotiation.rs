@@ -9,6 +9,7 @@ use std::io;
 use crate::Options;
 use crate::wire::chap::{self, Challenge};
 use crate::wire::framing::SEGMENT_BYTES_MAX;
+use crate::wire::pdu::stage;
 use crate::wire::text::Keys;
 use crate::wire::violation;
 
@@ -44,8 +45,11 @@ impl<'a> Negotiation<'a> {
         }
     }
 
-    /// The first keys of the security stage.
-    pub fn introduction(&self) -> Keys {
+    /// The stage in which the login begins, and its first keys.
+    ///
+    /// Without a secret, one request is the whole login. LIO lets no other begin while it waits for a second, so a node that
+    /// stopped between two would hold up its own fence.
+    pub fn introduction(&self) -> (u8, Keys) {
         let mut keys = Keys::default();
         keys.push("InitiatorName", &self.options.initiator_name);
         match self.target {
@@ -57,15 +61,14 @@ impl<'a> Negotiation<'a> {
             Some(_) if self.needs_proof() => "CHAP,None",
             // None first: LIO takes the first that it knows, even for discovery, where it may have no secret.
             Some(_) => "None,CHAP",
-            None => "None",
+            None => return (stage::OPERATIONAL, self.propose(keys)),
         };
         keys.push("AuthMethod", methods);
-        keys
+        (stage::SECURITY, keys)
     }
 
-    /// The first keys of the operational stage.
-    pub fn proposal(&self) -> Keys {
-        let mut keys = Keys::default();
+    /// Adds the first keys of the operational stage.
+    pub fn propose(&self, mut keys: Keys) -> Keys {
         let digests = if self.options.digests && self.target.is_some() { "CRC32C,None" } else { "None" };
         keys.push("HeaderDigest", digests).push("DataDigest", digests).push("ErrorRecoveryLevel", 0);
         keys.push("DefaultTime2Wait", 0).push("DefaultTime2Retain", 0);

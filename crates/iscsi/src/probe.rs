@@ -92,7 +92,7 @@ impl Unit {
         let lun = session.lun();
         let capacity_bytes = read_capacity(session, lun).await?.into();
         let limits = ask_limits(session, lun).await?;
-        session.vendor.set(Vendor::of(&inquire(session, lun).await?));
+        session.vendor.set(Vendor::of(&inquire(session, lun).await?, session.identity.get().map(|it| &it.1)));
         Ok(Unit {
             lun,
             capacity_bytes,

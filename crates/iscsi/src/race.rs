@@ -18,8 +18,8 @@ use crate::{Error, Result, SECTOR_BYTES, Swap};
 
 const NEED: &str = "a COMPARE AND WRITE that only one can win";
 const TWO_WON: &str = "Two have won at once, so two nodes could take one slot, and synced files could be lost. Linux's LIO is like \
-                       that once it has turned one away. Restart the target's machine. For a lasting cure on LIO, leave its vendor \
-                       as LIO-ORG and upgrade every node. One that has died before its upgrade needs `allmend fence URL NODE`";
+                       that once it has turned one away. Restart the target's machine. For a lasting cure on LIO, upgrade every \
+                       node, and leave out --initiator-name";
 
 const RACERS: usize = 4;
 /// So many rounds must have had one winner. Two swaps that may overlap need not.
@@ -27,9 +27,11 @@ const ROUNDS: usize = 3;
 const ATTEMPTS_MAX: u32 = 12;
 const BACKOFF: Duration = Duration::from_millis(5);
 
-pub(crate) async fn try_swaps(disk: &Initiator, offset: u64) -> Result<Finding> {
-    let verdict = match disk.shared.session.0.vendor.get() {
+pub(crate) async fn try_swaps(disk: &Initiator, offset: u64, has_rival_out_of_turn: bool) -> Result<Finding> {
+    let session = &disk.shared.session.0;
+    let verdict = match session.vendor.get() {
         Vendor::Allmend => Verdict::Met,
+        _ if !has_rival_out_of_turn && session.needs_turn().await? => Verdict::Met,
         _ => match race(disk, offset).await {
             Err(error @ (Error::Medium(_) | Error::NoSpace)) => {
                 Verdict::Unknown(format!("The trial has failed: {error}"))

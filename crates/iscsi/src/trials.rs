@@ -66,8 +66,8 @@ impl Trials for Initiator {
         Ok(findings)
     }
 
-    async fn try_swaps(&self, scratch_offset: u64) -> Result<Finding> {
-        race::try_swaps(self, scratch_offset).await
+    async fn try_swaps(&self, scratch_offset: u64, has_rival_out_of_turn: bool) -> Result<Finding> {
+        race::try_swaps(self, scratch_offset, has_rival_out_of_turn).await
     }
 
     async fn try_second_address(&self, source: IpAddr) -> Result<Finding> {

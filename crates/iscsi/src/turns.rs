@@ -42,7 +42,7 @@ const TAIL: u64 = (1 << TAIL_BITS) - 1;
 
 /// LIO may run them one by one, and the others must not take a long turn for a lost one.
 const SWAPS_A_TURN_MAX: usize = 8;
-/// A flag is struck after this long, and after more on a slow disk.
+/// A flag is struck after this long, and after the time that this node's own commands show a turn to take.
 const PATIENCE_MIN: Duration = Duration::from_millis(300);
 const PATIENCE_MAX: Duration = Duration::from_secs(10);
 /// The bounds of the random pause between two looks, to which a slow disk adds.
@@ -77,9 +77,8 @@ struct Taker {
     flag: Option<Flag>,
     /// When each of the others' flags that are raised was first seen.
     rivals: BTreeMap<u64, Instant>,
-    /// How long the last listing of the keys took, and the swaps of the last turn.
+    /// How long the last listing of the keys took. That does not touch the storage.
     look_took: Duration,
-    swaps_took: Duration,
     backoff: Duration,
 }
 
@@ -120,7 +119,7 @@ impl Session {
     }
 
     /// Finds out whether the disk has an access list that refuses the flag of a name that was given. It then refuses every
-    /// name that a node draws too, so nobody takes turns.
+    /// name that a node draws too, so as a rule nobody takes turns.
     pub async fn try_flags_name(&self) {
         let is_given = |path: &Rc<Path>| path.is_up() && !path.portal.options().has_fresh_name();
         let Some(path) = self.all_paths().into_iter().find(is_given).filter(|_| self.has_turns()) else {
@@ -130,6 +129,16 @@ impl Session {
             Ok(link) => link.log_out().await,
             Err(error) => self.turns.is_barred.set(error.kind() == UNAUTHORIZED),
         }
+    }
+
+    /// Whether the next swap must wait for a turn. The disk's lock does not cover the plain swaps of others, so a session whose
+    /// flag was refused goes without turns only until it sees another's. From then on it waits for its own to be admitted.
+    pub async fn needs_turn(&self) -> Result<bool> {
+        if self.turns.is_barred.get() && self.all_take_turns.get() {
+            let listed = keys::parse_keys(&self.send_urgently(keys::read_keys()).await.result?)?;
+            self.turns.is_barred.update(|is_barred| is_barred && !listed.into_iter().any(is_flag));
+        }
+        Ok(self.takes_turns())
     }
 
     /// Sends `swap` while no other node that takes turns has one outstanding. This session is registered under `key`.
@@ -226,7 +235,7 @@ impl Taker {
         self.look(session, path, login, key).await?;
         if !self.rivals.is_empty() {
             self.lengthen_backoff(1.25);
-            return self.strike_the_overdue(session, key).await;
+            return self.strike_the_overdue(session, path, key).await;
         }
 
         let (flag, raised) = (self.flag.as_mut().expect("it is prepared"), RAISED | random() & TAIL);
@@ -242,9 +251,7 @@ impl Taker {
         }
 
         failpoint("iscsi.turn.before_swaps").await;
-        let began = now();
         send_waiting(session, path, login).await;
-        self.swaps_took = began.elapsed();
         failpoint("iscsi.turn.after_swaps").await;
         spawn(remove_orphans(session.clone(), key, listed));
         Ok(())
@@ -276,8 +283,9 @@ impl Taker {
             .clamp(BACKOFF_MIN + self.look_took, BACKOFF_MAX + self.look_took * 16);
     }
 
-    async fn strike_the_overdue(&self, session: &Rc<Session>, key: u64) -> Result<()> {
-        let patience = (PATIENCE_MIN + self.look_took * 8 + self.swaps_took * 4).min(PATIENCE_MAX);
+    async fn strike_the_overdue(&self, session: &Rc<Session>, path: &Path, key: u64) -> Result<()> {
+        let turn_time = path.queue.borrow().read_and_write_time() * SWAPS_A_TURN_MAX as u32;
+        let patience = (PATIENCE_MIN + self.look_took * 8 + turn_time).min(PATIENCE_MAX);
         // The time of the last look does not count, in which this node may have been the one to stand still.
         let overdue = self.rivals.iter().filter(|(_, seen)| seen.elapsed() >= patience + self.look_took);
         join_all(overdue.map(|(flag, _)| strike(session, key, *flag))).await.into_iter().collect()
@@ -319,7 +327,10 @@ impl Flag {
                 let portal = &self.owner.portal;
                 let aside = Aside::open(main, &self.owner, flags_portal(&self.owner)).await;
                 if aside.is_none() && !std::mem::replace(&mut self.has_warned, true) {
-                    tracing::warn!("waiting for the disk at {portal} to admit this node's second session");
+                    let name = &portal.options().initiator_name;
+                    tracing::warn!(
+                        "waiting for the disk at {portal} to admit this node's second session, {name}{NAME_SUFFIX}"
+                    );
                 }
                 aside.ok_or(Error::Closed)?
             }

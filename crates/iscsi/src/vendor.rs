@@ -4,7 +4,9 @@
 //! and so does FreeBSD's target. No trial would show that, since a disk cannot be made to hold a write. So a
 //! preemption counts as proof only on a disk that is known to wait.
 
-/// Whose disk it is, by its answer to INQUIRY.
+use crate::identity::Identity;
+
+/// Whose disk it is, by its answers to INQUIRY.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum Vendor {
     /// `allmend disk serve`, whose preemption waits.
@@ -20,11 +22,13 @@ pub(crate) enum Vendor {
 }
 
 impl Vendor {
-    pub fn of(inquiry: &[u8]) -> Vendor {
+    pub fn of(inquiry: &[u8], identity: Option<&Identity>) -> Vendor {
         match inquiry.get(8..15) {
             Some(b"ALLMEND") => Vendor::Allmend,
             Some(b"LIO-ORG") => Vendor::Lio,
             Some(b"FreeBSD" | b"FREEBSD" | b"FreeNAS" | b"TrueNAS") => Vendor::FreeBsd,
+            // Appliances sell it under their own names.
+            _ if identity.is_some_and(|it| it.is_like_lios) => Vendor::Lio,
             _ => Vendor::Unknown,
         }
     }

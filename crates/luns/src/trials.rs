@@ -60,8 +60,8 @@ impl Trials for Luns {
     }
 
     /// Nodes coordinate through the first.
-    async fn try_swaps(&self, scratch_offset: u64) -> Result<Finding> {
-        self.first().try_swaps(scratch_offset).await
+    async fn try_swaps(&self, scratch_offset: u64, has_rival_out_of_turn: bool) -> Result<Finding> {
+        self.first().try_swaps(scratch_offset, has_rival_out_of_turn).await
     }
 
     async fn try_second_address(&self, source: IpAddr) -> Result<Finding> {

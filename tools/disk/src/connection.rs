@@ -104,6 +104,7 @@ pub(crate) async fn serve(
     let begin = |port| Session::begin(&target, port, addresses.peer);
     let (session, hung_up) = admitted.port.clone().map(begin).unzip();
     target.backend.drain(|port| Some(port) == admitted.port.as_ref()).await;
+    drop(admitted.turn);
     let mut connection = Connection {
         session,
         target: target.clone(),

@@ -2,11 +2,13 @@
 //! say otherwise a portal group and an ALUA group too. They share the medium, its cache and the reservation.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 use std::time::Duration;
 
 use allmend_iscsi::wire::scsi::{Cdb, Sense, access_state, op};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
 
 use crate::Faults;
 
@@ -63,11 +65,13 @@ impl ControllerState {
 pub(crate) struct Controller {
     pub address: SocketAddr,
     state: AtomicU8,
+    /// See [`Faults::logs_in_like_lio`].
+    pub one_login: Arc<Mutex<()>>,
 }
 
 impl Controller {
     pub fn new(address: SocketAddr) -> Controller {
-        Controller { address, state: AtomicU8::new(Optimized as u8) }
+        Controller { address, state: AtomicU8::new(Optimized as u8), one_login: Arc::default() }
     }
 
     pub fn state(&self) -> ControllerState {

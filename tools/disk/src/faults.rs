@@ -163,6 +163,14 @@ pub struct Faults {
     // Off, since no correct array does that. Turn it on to test what nodes do about it. See
     // `journal/bugs/two-nodes-took-one-slot-on-lio.md`.
     pub swaps_like_lio: bool,
+    /// A controller takes one login at a time, as LIO does: from its first request until the old session's writes have ended.
+    // Off, since one silent initiator then keeps all others out for 15 s. Turn it on to test what nodes do about that. See
+    // `journal/bugs/half-a-login-stopped-every-fence.md`.
+    pub logs_in_like_lio: bool,
+    /// The disk names a vendor that no node knows, and lays out its designators as LIO does.
+    // Off, since nodes then take it for LIO. Turn it on, with LIO's other ways, to test an appliance. See
+    // `journal/bugs/two-nodes-took-one-slot-on-lio.md`.
+    pub renames_lio: bool,
 }
 
 /// A range in which every command is delayed.
@@ -260,6 +268,8 @@ impl Default for Faults {
             restarts_like_lio: false,
             restores_older_keys: false,
             swaps_like_lio: false,
+            logs_in_like_lio: false,
+            renames_lio: false,
         }
     }
 }
@@ -302,9 +312,14 @@ impl Faults {
     pub fn with_weak_fence(self, seed: u64, controllers: u16) -> Faults {
         match (seed % 32, controllers) {
             // With more, a failover would last for minutes.
-            (7 | 9, 1) => {
-                Faults { preempts_like_lio: true, restarts_like_lio: true, swaps_like_lio: true, ..self }
-            }
+            (7 | 9, 1) => Faults {
+                preempts_like_lio: true,
+                restarts_like_lio: true,
+                swaps_like_lio: true,
+                logs_in_like_lio: true,
+                renames_lio: seed % 128 >= 96,
+                ..self
+            },
             (7, _) => Faults { restores_older_keys: true, ..self },
             (9 | 13, _) => {
                 Faults { preempts_without_waiting: true, refuses_takeovers: seed % 64 >= 32, ..self }
@@ -327,6 +342,7 @@ impl Faults {
     pub(crate) fn vendor(&self) -> &'static [u8; 8] {
         match (self.is_lio(), self.preempts_without_waiting) {
             _ if self.claims_freebsd => b"FREEBSD ",
+            _ if self.renames_lio => b"UNKNOWN ",
             (true, _) => b"LIO-ORG ",
             (false, true) => b"UNKNOWN ",
             (false, false) => b"ALLMEND ",

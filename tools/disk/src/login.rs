@@ -10,6 +10,7 @@ use allmend_iscsi::wire::text::{Keys, Limits, TEXT_BYTES_MAX};
 use allmend_iscsi::wire::{chap, violation};
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::OwnedMutexGuard;
 
 use crate::connection::{Addresses, QUEUE_DEPTH};
 use crate::reservations::Port;
@@ -25,6 +26,8 @@ pub(crate) struct Admitted {
     pub port: Option<Port>,
     pub limits: Limits,
     pub answer: Pdu,
+    /// Keeps other logins waiting, under [`Faults::logs_in_like_lio`].
+    pub turn: Option<OwnedMutexGuard<()>>,
 }
 
 /// A login status, and what it means.
@@ -80,8 +83,12 @@ pub(crate) async fn admit(
         faults: target.faults(),
     };
     let (mut outbox, mut text, mut stat_sn) = (Outbox::default(), Vec::new(), 0u32);
+    let mut turn = None;
     loop {
         let Pdu { header: request, data } = inbox.receive(reader).await?;
+        if login.faults.logs_in_like_lio && turn.is_none() {
+            turn = Some(target.controllers[controller].one_login.clone().lock_owned().await);
+        }
         text.extend_from_slice(&data);
         let header = Header::new(opcode::LOGIN_RESPONSE)
             .with_stages(request.stages().0, None)
@@ -97,7 +104,12 @@ pub(crate) async fn admit(
                 if next == Some(stage::FULL_FEATURE) {
                     inbox.digests = login.limits.digests;
                     let answer = Pdu { header: header.with_tsih(1), data: keys.encode() };
-                    return Ok(Admitted { port: login.identity.flatten(), limits: login.limits, answer });
+                    return Ok(Admitted {
+                        port: login.identity.flatten(),
+                        limits: login.limits,
+                        answer,
+                        turn,
+                    });
                 }
                 outbox.push(header, keys.encode());
                 outbox.send_all(writer).await?;

@@ -12,8 +12,13 @@ use crate::liveness::registrant::Registrant;
 
 impl Registrant {
     /// Releases without the feature would take a marked sector for a damaged one.
+    ///
+    /// Where nodes take turns, the mark could take none: a turn waits for the task that writes it. Nor is it needed there, since
+    /// a drain begins only when the lost path's writes have been waited out.
     fn may_mark_drains(&self) -> bool {
-        self.features.get().is_active(Feature::DrainMarks) && !planted(Bug::NoFencing)
+        self.features.get().is_active(Feature::DrainMarks)
+            && !self.disk.takes_turns()
+            && !planted(Bug::NoFencing)
     }
 
     /// The mark with which to claim a slot.

@@ -1,24 +1,25 @@
 //! Disks whose COMPARE AND WRITE stops being atomic once they have turned one away, as on Linux's LIO.
 
+use std::pin::pin;
 use std::rc::Rc;
 
 use allmend_cluster::{Error, Standing, prove_can_fence, register_key};
-use allmend_disk::Faults;
-use allmend_env::sim::{self, Fault};
-use allmend_env::{random, sleep};
+use allmend_disk::{Faults, SlowRange};
+use allmend_env::sim::{self, Fault, Host};
+use allmend_env::{random, sleep, timeout};
 use allmend_format::slot::Control;
 use allmend_format::{Feature, Features, InSector, Protocols, SECTOR_BYTES, Slot};
-use allmend_iscsi::Options;
+use allmend_iscsi::{Options, Verdict};
 
 use crate::farm::{Farm, ms, pick, simulate, trap, until};
 
 const TURN_STEPS: [&str; 3] = ["iscsi.turn.after_raise", "iscsi.turn.before_swaps", "iscsi.turn.after_swaps"];
 
 fn lio() -> Faults {
-    Faults { preempts_without_waiting: false, preempts_like_lio: true, ..appliance() }
+    Faults { preempts_without_waiting: false, preempts_like_lio: true, logs_in_like_lio: true, ..appliance() }
 }
 
-/// LIO under another vendor's name.
+/// LIO that nothing gives away.
 fn appliance() -> Faults {
     Faults {
         swaps_like_lio: true,
@@ -256,16 +257,19 @@ fn a_paused_node_is_declared_void_there_with_no_mark_and_comes_back() {
     assert!(reached.contains_key("a void node came back"));
 }
 
+fn pass_off_as_old(farm: &Farm, slot: Slot) {
+    let mut control: Control = farm.control(slot);
+    control.tenant.as_mut().unwrap().protocols = Protocols { oldest: 8, newest: 12 };
+    farm.disk.poke(farm.superblock.control_offset(slot), &control.encode(farm.superblock.volume, slot.0));
+}
+
 #[test]
 fn beside_a_node_that_takes_no_turns_a_spoiled_lio_is_still_refused() {
     simulate(4, async || {
         let farm = format_admitting(true, 4, lio()).await;
         spoil(&farm, 16).await;
         farm.mount_all([0]).await;
-        let slot = farm.node(0).me().slot;
-        let mut control: Control = farm.control(slot);
-        control.tenant.as_mut().unwrap().protocols = Protocols { oldest: 8, newest: 12 };
-        farm.disk.poke(farm.superblock.control_offset(slot), &control.encode(farm.superblock.volume, slot.0));
+        pass_off_as_old(&farm, farm.node(0).me().slot);
         assert!(matches!(farm.refusal(1).await, Error::CannotFence { .. }));
     });
 }
@@ -316,4 +320,112 @@ fn a_node_with_a_given_name_takes_turns_too_unless_the_disk_refuses_that_of_its_
             assert_eq!(farm.disk.counters().compare_and_writes, u64::from(refuses_secrets));
         });
     }
+}
+
+/// Connects under a name that the disk admits, while it refuses that of the flag.
+async fn connect_without_a_flag(farm: &Farm) -> allmend_iscsi::Disk {
+    let options = Options { initiator_name: "iqn.2026-01.org.example:n0".to_owned(), ..Options::default() };
+    let disk = allmend_iscsi::connect(&farm.disk.url(), options).await.unwrap();
+    farm.disk.set_faults(Faults { refuses_secrets: true, ..farm.disk.faults() });
+    register_key(&disk, farm.timing.get()).await.unwrap();
+    disk.assume_all_take_turns();
+    disk
+}
+
+#[test]
+fn a_node_whose_flag_is_refused_must_pass_the_trial_of_the_disks_own_lock() {
+    simulate(4, async || {
+        let farm = format_admitting(false, 2, lio()).await;
+        spoil(&farm, 16).await;
+        let disk = connect_without_a_flag(&farm).await;
+        let finding = disk.try_swaps(farm.superblock.scratch_offset(), false).await.unwrap();
+        assert!(matches!(finding.verdict, Verdict::Unmet(_)));
+    });
+}
+
+#[test]
+fn a_node_whose_flag_is_refused_does_not_swap_beside_one_that_takes_turns() {
+    simulate(4, async || {
+        let farm = format_admitting(false, 2, lio()).await;
+        farm.mount_all([1]).await;
+        let disk = connect_without_a_flag(&farm).await;
+        let mut swap = pin!(disk.compare_and_write(1 << 39, &[0; SECTOR_BYTES], &[1; SECTOR_BYTES]));
+        assert!(timeout(ms(2000), &mut swap).await.is_err());
+        farm.disk.set_faults(Faults { refuses_secrets: false, ..farm.disk.faults() });
+        assert_eq!(swap.await, Ok(allmend_iscsi::Swap::Done));
+        assert_eq!(farm.disk.counters().compare_and_writes, 0);
+    });
+}
+
+#[test]
+fn under_another_vendors_name_lio_is_known_and_its_nodes_take_turns() {
+    simulate(4, async || {
+        let farm = format_admitting(false, 16, Faults { renames_lio: true, ..lio() }).await;
+        spoil(&farm, 16).await;
+        let spoilers = farm.disk.counters().compare_and_writes;
+        farm.mount_all(0..16).await;
+        farm.host(0).kill();
+        farm.check_nothing_leaks().await;
+        assert_eq!(farm.disk.counters().compare_and_writes, spoilers);
+    });
+}
+
+#[test]
+fn a_node_keeps_no_mark_of_a_drain_there_since_that_could_take_no_turn() {
+    simulate(2, async || {
+        let farm = format_admitting(false, 2, lio()).await;
+        assert!(farm.superblock.features.is_active(Feature::DrainMarks));
+        farm.mount_all([0]).await;
+        assert_eq!(farm.control(farm.node(0).me().slot).drains.is_draining(), None);
+    });
+}
+
+#[test]
+fn old_nodes_that_have_died_or_lost_power_are_fenced_there_by_the_newcomers_whom_they_would_bar() {
+    let reached = simulate(16, async || {
+        let farm = format_admitting(true, 8, lio()).await;
+        spoil(&farm, 16).await;
+        farm.mount_all(0..3).await;
+        let old = Vec::from_iter((0..3).map(|index| farm.node(index).me()));
+        (0..3).for_each(|index| pick::<fn(_)>(&[Host::kill, Host::pause])(farm.host(index)));
+        sleep(ms(100)).await;
+        old.iter().for_each(|node| pass_off_as_old(&farm, node.slot));
+        for mount in Vec::from_iter((3..pick(&[4, 7])).map(|index| farm.mount(index))) {
+            mount.joined().await.unwrap();
+        }
+        until("all are replayed", || old.iter().all(|node| !farm.replays_of(*node).is_empty())).await;
+    });
+    assert!(reached.contains_key("a newcomer fenced the dead that took no turns"));
+}
+
+#[test]
+fn on_slow_storage_healthy_nodes_strike_no_flag() {
+    for is_sudden in [false, true] {
+        let reached = simulate(8, async || {
+            let farm = format(8, lio()).await;
+            if is_sudden {
+                farm.mount_all(0..3).await;
+            }
+            let everywhere = SlowRange { offset: 0, bytes: 1 << 40, delay_ms: 400 };
+            farm.disk.set_faults(Faults { slow_ranges: vec![everywhere], ..farm.disk.faults() });
+            for mount in Vec::from_iter((3..6).map(|index| farm.mount(index))) {
+                timeout(ms(120_000), mount.joined()).await.unwrap().unwrap();
+            }
+        });
+        assert!(!reached.contains_key("a flag was struck"));
+    }
+}
+
+#[test]
+fn a_node_that_stops_in_a_login_without_a_secret_keeps_nobody_else_out() {
+    simulate(64, async || {
+        let farm = format(2, lio()).await;
+        let url = farm.disk.url();
+        drop(
+            farm.host(0).spawn(async move { allmend_iscsi::connect(&url, Options::default()).await.is_ok() }),
+        );
+        sleep(std::time::Duration::from_micros(random() % 1000)).await;
+        farm.host(0).pause();
+        assert!(timeout(ms(1000), farm.connect()).await.is_ok());
+    });
 }

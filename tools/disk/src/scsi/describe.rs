@@ -33,7 +33,12 @@ pub(super) fn inquiry(
             let is_other_lun = controller.is_some_and(|index| faults.other_lun_at.contains(&index));
             let serial = if is_other_lun { !store.serial() } else { store.serial() };
             let mut data = product_page(page, serial, faults).ok_or(Sense::INVALID_FIELD)?;
-            if let Some(index) = controller.filter(|_| page == 0x83) {
+            let is_like_lios = faults.renames_lio && page == 0x83;
+            if is_like_lios {
+                // The vendor's name for the LUN.
+                data.extend([b"\x02\x01\0\x18", &vendor[..], format!("{serial:016x}").as_bytes()].concat());
+            }
+            if let Some(index) = controller.or(is_like_lios.then_some(0)).filter(|_| page == 0x83) {
                 // Two more designators: the target port's number, and its group's.
                 let (port, group) =
                     (controller::tag(index).into(), controller::port_group(index, faults).into());
@@ -41,6 +46,10 @@ pub(super) fn inquiry(
                     16,
                     &[(0, 4, 0x0114_0004), (6, 2, port), (8, 4, 0x0115_0004), (14, 2, group)],
                 ));
+            }
+            if is_like_lios {
+                // A logical unit group, and the port's name.
+                data.extend(b"\x01\x06\0\x04\0\0\0\0\x53\x98\0\x08iqn.a\0\0\0");
             }
             let length = data.len() as u64 - 4;
             data[1] = page;
