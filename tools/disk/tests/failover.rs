@@ -427,7 +427,7 @@ fn on_lio_a_write_that_is_held_behind_a_lost_portal_does_not_undo_a_later_one() 
 #[test]
 fn nor_do_they_land_if_they_were_waiting_at_a_hung_controller() {
     allmend_env::known_bug("write-on-the-wire-outlives-the-fence", "it has written", || {
-        simulate(1, async || {
+        simulate(16, async || {
             let array = new_array(2, Faults::default());
             let (fencer, victim, array_of_victim) =
                 (registered(&array, FENCER).await, host(2), array.clone());
@@ -444,7 +444,8 @@ fn nor_do_they_land_if_they_were_waiting_at_a_hung_controller() {
             sleep(ms(10)).await;
             victim.pause();
             assert_eq!(fencer.preempt_and_abort(WRITER).await.unwrap(), Preempt::Done);
-            sleep(ms(6000)).await;
+            // The fencer's login waits there too. Chance decides which of the two the controller takes up first.
+            sleep(ms(6000) + Duration::from_micros(random() % 10_000)).await;
             let fenced = array.peek(0, 9 * AREA_BYTES);
             array.end_reservation(allmend_iscsi::wire::scsi::action::CLEAR);
             array.set_controller(1, Optimized);
