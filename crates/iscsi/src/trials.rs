@@ -316,6 +316,10 @@ impl Initiator {
     }
 
     async fn try_reset(&self) -> Result<Verdict> {
+        // No setting of LIO's refuses one, and it can hang for good if a connection closes meanwhile.
+        if self.shared.session.0.vendor.get() == Vendor::Lio {
+            return Ok(Verdict::Met);
+        }
         self.shared.session.0.on_trial_until.set(now() + DISTURBANCE);
         match self.shared.session.0.send_reset().await {
             Err(Error::Rejected(why)) => Ok(Verdict::Unmet(format!(

@@ -264,8 +264,7 @@ async fn shut_out(disk: &Disk, key: ReservationKey) -> Result<bool> {
 
 /// Returns once no write can land any more under `key`, whose owner has no slot.
 pub(crate) async fn fence_key(disk: &Disk, key: ReservationKey) -> Result<()> {
-    shut_out(disk, key).await?;
-    Ok(disk.drain().await?)
+    fence_keys(disk, &[key]).await
 }
 
 /// The same, for all of Allmend's keys but the `spared`.
@@ -278,7 +277,8 @@ pub(crate) async fn fence_all_but(disk: &Disk, spared: &[ReservationKey]) -> Res
 /// The same, for these `keys`.
 pub(crate) async fn fence_keys(disk: &Disk, keys: &[ReservationKey]) -> Result<()> {
     let were_proved = try_join_all(keys.iter().map(|key| shut_out(disk, *key))).await?;
-    if !were_proved.is_empty() {
+    // On LIO the proof is our own logins, of which no second fencer can take a part. And a reset can hang that target.
+    if were_proved.into_iter().any(|is_proved| !(is_proved && disk.takes_turns())) {
         disk.drain().await?;
     }
     Ok(())

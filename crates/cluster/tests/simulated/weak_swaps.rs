@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::rc::Rc;
 
-use allmend_cluster::{Error, Standing, prove_can_fence, register_key};
+use allmend_cluster::{Error, Standing, prove_can_fence, register_key, take_blank_disk};
 use allmend_disk::{Faults, SlowRange};
 use allmend_env::sim::{self, Fault, Host};
 use allmend_env::{random, sleep, timeout};
@@ -427,5 +427,34 @@ fn a_node_that_stops_in_a_login_without_a_secret_keeps_nobody_else_out() {
         sleep(std::time::Duration::from_micros(random() % 1000)).await;
         farm.host(0).pause();
         assert!(timeout(ms(1000), farm.connect()).await.is_ok());
+    });
+}
+
+#[test]
+fn neither_a_trial_nor_a_proved_fence_resets_lio_and_that_fence_outlasts_a_held_write() {
+    const HELD: u64 = 1 << 39;
+    simulate(8, async || {
+        let slow_ranges = vec![SlowRange { offset: HELD, bytes: 512, delay_ms: 20_000 }];
+        let farm =
+            format(2, Faults { slow_ranges, unabortable_writes: true, late_writes_ms: 1, ..lio() }).await;
+        farm.mount_all([0]).await;
+        let alone = farm.node(0);
+        farm.host(0).spawn(async move { alone.try_disk().await.unwrap() }).await;
+        farm.latest(0).unmount().await;
+
+        let of_writer = farm.clone();
+        drop(farm.host(1).spawn(async move {
+            let disk = of_writer.connect().await;
+            register_key(&disk, of_writer.timing.get()).await.unwrap();
+            disk.write(HELD, vec![1; SECTOR_BYTES].into()).await
+        }));
+        sleep(ms(500)).await;
+        farm.host(1).pause();
+        let mkfs = farm.connect().await;
+        take_blank_disk(&mkfs, &farm.superblock, async || Ok::<_, Error>(())).await.unwrap();
+        let fenced = farm.disk.peek(HELD, SECTOR_BYTES);
+        sleep(ms(20_000)).await;
+        assert!(farm.disk.peek(HELD, SECTOR_BYTES) == fenced, "a write has landed after the fence");
+        assert_eq!(farm.disk.counters().resets, 0);
     });
 }

@@ -93,7 +93,7 @@ impl Rig {
     /// The faults that weaken the disk's fence, for three seeds in 32.
     fn weak_fence(&self) -> &'static [&'static str] {
         match (self.options.seed % 32, self.options.controllers) {
-            (7 | 9, 1) => &["preempts_like_lio", "restarts_like_lio", "swaps_like_lio"],
+            (7 | 9, 1) => &["preempts_like_lio", "restarts_like_lio", "swaps_like_lio", "logs_in_like_lio"],
             (7, _) => &["restores_older_keys"],
             (9 | 13, _) => &["preempts_without_waiting"],
             _ => &[],
