@@ -22,7 +22,7 @@ It does so before it preempts, so a second fencer that finds the key gone need n
 No login reaches a portal group that is down, and the same goes for a node that drains a lost path of its own. A reset does not help: `__target_check_io_state` passes over the commands of a connection that is closing.
 What is left is to wait for the portal, which is to have no failover, or for minutes at each one.
 
-An LIO that gives another vendor's name gets an unknown disk's proofs, of which the reset is not whole there.
+An LIO that [nothing gives away](two-nodes-took-one-slot-on-lio.md#lio-under-another-name) gets an unknown disk's proofs, of which the reset is not whole there.
 
 ## Test
 

@@ -5,7 +5,7 @@ A tester (a model) had 25 minutes with the release build of 4e9fcc47, for [the t
 
 ## Finds
 
-The programs are in [`tests/known-bugs/lio`](../../tests/known-bugs/README.md), and each one's control passes. Both bugs came with the fixes.
+Each program's control passed. Both bugs came with the fixes. [The first](../bugs/a-dead-old-node-barred-every-mount-on-lio.md) and [the second](../bugs/healthy-nodes-struck-each-other-on-lio.md) have since been fixed, and their programs are in the history.
 
 | | What a user sees | Promise | How often | Program |
 |---|---|---|---|---|
@@ -51,6 +51,6 @@ The victims were drawn at random, so not each had the turn. No slot was shared, 
 
 - **LIO of 6.1 can still stop answering during a lone mount,** after "joined" and before "mounted". It did once in about 290 mounts of this build, twice in about ten before, and once with an earlier build of the turns.
   Two of those guests showed an oops in `iscsi_trx`, whose trace was lost. This build's was not watched for long enough. Its guest said "Received logout request on connection that is not in logged in state".
-  The two builds with turns send no COMPARE AND WRITE from a node there, so the cause that the decision suspects is in doubt. The trial's login and logout under a live session's name may be it. A strike does the same.
+  The two builds with turns send no COMPARE AND WRITE from a node there, so the cause that the decision suspects is in doubt. The trial's login and logout under a live session's name may be it. A strike does the same. Later, [a reset was found to hang it](../bugs/a-reset-hung-lio.md).
 - The build from before speaks protocol 13, and so passes for one that takes turns and needs no mark. That matters only if it has been deployed.
 - Not tried: access lists and `--initiator-name`, several portals or LUNs, a cut list of registrations, a full link or queue, a clock that stands still, the judging of pages, waiters' places, removed files, and `ETXTBSY` across an upgrade.

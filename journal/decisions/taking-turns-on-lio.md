@@ -35,12 +35,12 @@ Raise the flag, list the keys, and swap only if no other is raised. Of two that 
 A lock seemed to be out of the question, since breaking it takes a fence, and a fence swaps. That was a wrong guess. Breaking needs only that the holder's swap can no longer land, and on LIO a login under its name gives just that. It is the proof that a fence there rests on anyway. So:
 
 - swaps go out only in the login that the node had before it raised its flag;
-- whoever has waited for 0.3 s ends that login, and then preempts the flag's key, which is new for each turn.
+- whoever has waited for 0.3 s, and [longer on slow storage](../bugs/healthy-nodes-struck-each-other-on-lio.md), ends that login, and then preempts the flag's key, which is new for each turn.
 
 A wrong guess costs the holder a new login.
 
 At first the swap in a turn was always a COMPARE AND WRITE, so that beside nodes of 0.2.0 all is as safe as it was. Then the real LIO of 6.1 stopped answering once, just as a lone mount would reset the unit beside its keepers' swaps.
-Its source shows a third fault, which fits that and was not proved to be the cause. If a reset or a closing connection ends a swap during its read, `target_cmd_interrupted` lets the command go, and its callback starts the write all the same. So no login waits for that write.
+Its source shows a third fault, which fits that and was not proved to be the cause. If a reset or a closing connection ends a swap during its read, `target_cmd_interrupted` lets the command go, and its callback starts the write all the same. So no login waits for that write. ([A reset alone](../bugs/a-reset-hung-lio.md) has since been shown to hang it.)
 
 Hence **a swap is a read and a plain write once the volume has a feature that 0.2.0 lacks** (`iscsi/src/plain_swap.rs`), as every new one has. LIO then gets no COMPARE AND WRITE from a node. To go by the list of keys instead would have missed an old node that mounts during a turn.
 

@@ -377,7 +377,8 @@ impl Session {
         self.meet_failure(path, command, sense);
     }
 
-    fn meet_failure(self: &Rc<Self>, path: &Rc<Path>, mut command: Command, sense: Sense) {
+    /// Tries a `command` again that has failed with `sense`, until that is final.
+    pub fn meet_failure(self: &Rc<Self>, path: &Rc<Path>, mut command: Command, sense: Sense) {
         if command.failures + 1 < FAILURES_MAX {
             command.failures += 1;
         } else if !self.may_be_outage(&mut command, sense) {

@@ -70,6 +70,8 @@ pub struct Faults {
     pub read_error_rate: f64,
     /// Writes that fail, having perhaps landed in part.
     pub write_error_rate: f64,
+    /// Writes of which only the first half of the sectors land. They are answered GOOD, with the rest as their residual.
+    pub short_write_rate: f64,
     /// The sense of failed reads and writes, in place of MEDIUM ERROR: key, code and qualifier. LIO's is 0x020800.
     pub error_sense: Option<u32>,
     /// The disk says that it has no FUA. A write that fails is acknowledged, and its session's next flush tells of it.
@@ -236,6 +238,7 @@ impl Default for Faults {
             stray_ranges: Vec::new(),
             read_error_rate: 0.0,
             write_error_rate: 0.0,
+            short_write_rate: 0.0,
             error_sense: None,
             lacks_fua: false,
             flip_rate: 0.0,

@@ -208,3 +208,32 @@ fn a_command_counts_as_served_from_when_it_was_sent() {
         assert!(session.since_served() >= slow);
     });
 }
+
+#[test]
+fn a_write_that_the_disk_has_taken_only_in_part_is_sent_again_or_fails() {
+    simulate(8, async || {
+        let server = new_disk(Faults { short_write_rate: 0.2, ..Faults::default() });
+        let disk = connect(&server).await;
+        for byte in 1..20 {
+            disk.write(0, filled(byte, 4096)).await.unwrap();
+            assert!(server.peek(0, 4096) == [byte; 4096]);
+        }
+        server.set_faults(Faults { short_write_rate: 1.0, ..Faults::default() });
+        assert!(matches!(disk.write(0, filled(0, 4096)).await, Err(allmend_iscsi::Error::Medium(_))));
+    });
+}
+
+#[test]
+fn on_lio_a_node_that_stops_in_a_login_with_a_secret_keeps_nobody_else_out() {
+    allmend_env::known_bug("half-a-login-stopped-every-fence", "it keeps the others out", || {
+        simulate(64, async || {
+            let disk = disk_with(ONE_WAY);
+            disk.set_faults(Faults { logs_in_like_lio: true, ..Faults::default() });
+            let (stopper, its_disk) = (host(1), disk.clone());
+            drop(stopper.spawn(async move { log_in(&its_disk, ONE_WAY).await.is_ok() }));
+            sleep(std::time::Duration::from_micros(random() % 1000)).await;
+            stopper.pause();
+            assert!(timeout(ms(1000), log_in(&disk, ONE_WAY)).await.is_ok(), "it keeps the others out");
+        });
+    });
+}

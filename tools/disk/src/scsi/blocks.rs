@@ -69,7 +69,10 @@ impl Task {
 
     pub(super) async fn write(&self, data: Bytes) -> Outcome {
         let range = self.transfer_range(Access::Write)?;
-        let wanted_bytes = (range.end - range.start) as usize;
+        let mut wanted_bytes = (range.end - range.start) as usize;
+        if self.session.dice.chance(self.faults.short_write_rate) {
+            wanted_bytes = wanted_bytes / SECTOR_BYTES / 2 * SECTOR_BYTES;
+        }
         let data = &data.slice_ref(whole_sectors(&data, wanted_bytes));
         if self.fails_writing(&range) {
             self.tear(data);
