@@ -213,7 +213,7 @@ fn a_mount_refuses_what_mkfs_does_whether_alone_or_not_and_the_files_stay_within
 #[test]
 fn the_first_mount_tries_a_reset_if_the_disk_does_not_say_whether_it_has_one() {
     let farm = farm_with_a_frame(Setup::default());
-    tell_disk(&farm, &["faults", "preempts_like_lio=true"]);
+    tell_disk(&farm, &["faults", "preempts_without_waiting=true", "lists_no_task_management=true"]);
     farm.mount(0);
     let resets = disk_stats(&farm)["total"]["resets"].clone();
     farm.mount(1);

@@ -90,6 +90,9 @@ pub struct Faults {
     // Off, since a recovery may then take 3 minutes. Turn it on to test that wait. See
     // `journal/bugs/refused-reset-stops-the-farm.md`.
     pub refuses_resets: bool,
+    /// The disk does not say whether it has that. Nor does it whenever it says that it is LIO.
+    // Off, since each lone mount then resets it. Turn it on to test that trial.
+    pub lists_no_task_management: bool,
     /// PREEMPT AND ABORT is answered as a command that the disk does not have.
     // Off, since no node can then be fenced. Turn it on to test that such a disk is refused. See
     // `journal/bugs/mkfs-takes-disk-that-cannot-preempt.md`.
@@ -245,6 +248,7 @@ impl Default for Faults {
             lost_answer_rate: 0.0,
             silent_aborts: false,
             refuses_resets: false,
+            lists_no_task_management: false,
             refuses_preemptions: false,
             preempts_like_lio: false,
             one_portal_group: false,

@@ -259,7 +259,9 @@ impl Task {
                 self.check(Access::Read).and_then(|()| describe::modes(cdb, &self.faults))
             }
             (op::MAINTENANCE_IN, action::REPORT_SUPPORTED_OPERATIONS) => describe::operations(cdb),
-            (op::MAINTENANCE_IN, action::REPORT_TASK_MANAGEMENT) if !self.faults.is_lio() => {
+            (op::MAINTENANCE_IN, action::REPORT_TASK_MANAGEMENT)
+                if !self.faults.is_lio() && !self.faults.lists_no_task_management =>
+            {
                 Ok(describe::task_management(cdb, &self.faults))
             }
             (op::MAINTENANCE_IN, action::REPORT_TARGET_PORT_GROUPS) if has_alua => {
