@@ -3,9 +3,9 @@
 use allmend_format::FileId;
 use allmend_journal::Lsn;
 
-use crate::Fs;
 use crate::error::Result;
 use crate::inode::Exclusive;
+use crate::{Fs, interrupt};
 
 /// The transactions up to one point.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,7 +27,7 @@ impl<'a> Withheld<'a> {
     /// Must come before the change. `None` if earlier writes, which may have been seen, are still buffered.
     pub fn begin(locked: &'a Exclusive) -> Option<Self> {
         (!locked.has_unwritten()).then(|| {
-            locked.last_shown.set(Some(locked.last_change.get()));
+            locked.last_shown.set(Some(locked.last_essential.get()));
             Self(locked)
         })
     }
@@ -47,7 +47,7 @@ impl Fs {
         let last = match inode.last_shown.get() {
             Some(last) => last,
             None if inode.has_unwritten() => return Some(Unconfirmed::Writes),
-            None => inode.last_change.get(),
+            None => inode.last_essential.get(),
         };
         Some(Commit(last)).filter(|it| !self.is_committed(*it)).map(Unconfirmed::Changes)
     }
@@ -62,13 +62,25 @@ impl Fs {
     /// The version of the contents of `file`, if its lock is here and they are durable. Any other version may come twice.
     pub fn durable_version(&self, file: FileId) -> Option<u64> {
         let inode = self.inodes.borrow().get(&file).cloned()?;
-        let is_durable = !inode.has_unwritten() && self.is_committed(Commit(inode.last_change.get()));
+        let is_durable = !inode.has_unwritten() && self.is_committed(Commit(inode.last_essential.get()));
         is_durable.then(|| inode.fields().content_version.get())
     }
 
     /// Every transaction so far, unless they are all durable.
     pub fn open_commit(&self) -> Option<Commit> {
         Some(Commit(self.journal.last())).filter(|it| !self.is_committed(*it))
+    }
+
+    /// Makes the running call's change of `files` durable. If a directory's owner has made it, that leaves only what the call
+    /// has since done to those files, and the commits that other calls have under way are not waited for.
+    #[allmend_env::boxed]
+    pub async fn commit_change(&self, files: &[FileId]) -> Result<()> {
+        if !interrupt::is_made_by_owner() {
+            return self.commit_all().await;
+        }
+        let last_of = |file| Some(self.inodes.borrow().get(file)?.last_essential.get());
+        self.journal.durable(files.iter().filter_map(last_of).max().unwrap_or_default()).await?;
+        self.expect_not_stopped()
     }
 
     /// Whether they would survive a crash.

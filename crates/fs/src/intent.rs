@@ -207,6 +207,7 @@ pub(crate) fn note(note: Option<Note>) {
 
 /// Notes the answer of an owner that has changed these `files`, or has changed nothing.
 pub(crate) fn note_answer(files: Option<Renamed>) {
+    interrupt::set_made_by_owner(files.is_some());
     note(files.map(|files| Note::Made(Outcome::Files(files))));
 }
 

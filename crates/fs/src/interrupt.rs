@@ -28,6 +28,7 @@ struct State {
     /// When the call last changed something on this node.
     acted: Cell<Option<Instant>>,
     is_hurried: Cell<bool>,
+    is_made_by_owner: Cell<bool>,
     intent: RefCell<Weak<Intent>>,
     change: Notify,
 }
@@ -39,6 +40,15 @@ pub(crate) fn set_intent(intent: &Rc<Intent>) {
 /// `None` unless the running call keeps notes for a successor.
 pub(crate) fn intent() -> Option<Rc<Intent>> {
     CURRENT.try_with(|call| call.0.intent.borrow().upgrade()).ok()?
+}
+
+pub(crate) fn set_made_by_owner(is_made: bool) {
+    _ = CURRENT.try_with(|call| call.0.is_made_by_owner.set(is_made));
+}
+
+/// Whether a directory's owner has made the running call's change, which is then durable.
+pub(crate) fn is_made_by_owner() -> bool {
+    CURRENT.try_with(|call| call.0.is_made_by_owner.get()).unwrap_or(false)
 }
 
 impl Interrupt {

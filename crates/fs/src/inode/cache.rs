@@ -33,6 +33,8 @@ pub struct InodeCache {
     pub(crate) history: Rc<History>,
     /// The last transaction that has given a name to a directory or a symbolic link, and so a path to files that it did not change.
     pub(crate) last_new_path: Cell<Lsn>,
+    /// The last transaction that is not [implied](super::txn::Edit::is_implied).
+    pub(crate) last_essential: Cell<Lsn>,
 }
 
 /// What the cache needs of the names and handles that lead to its files. Their owner owns the cache too.
@@ -68,6 +70,7 @@ impl InodeCache {
             unanswered: Unanswered::default(),
             fetches: Rc::default(),
             last_new_path: Cell::default(),
+            last_essential: Cell::default(),
         }
     }
 

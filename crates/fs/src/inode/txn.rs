@@ -54,6 +54,9 @@ pub(crate) struct Edit<'a> {
     /// Whether one of those now leads on to other files.
     pub makes_path: bool,
     pub is_owed: bool,
+    /// Whether it only records what is durable elsewhere. After a crash, whoever next locks the file makes it again, so no
+    /// caller waits for it and it goes to the disk with the next commit.
+    pub is_implied: bool,
     /// The calls whose changes it makes.
     pub dues: Vec<Due>,
     /// Whether it must be durable before any more of the file's data is written.
@@ -112,6 +115,7 @@ impl<'a> Edit<'a> {
             entry_keys: Vec::new(),
             makes_path: false,
             is_owed: false,
+            is_implied: false,
             dues: Vec::new(),
             precedes_data: false,
             ledger_pages: cache.ledger.borrow().pages(),
@@ -324,6 +328,10 @@ impl InodeCache {
         edits.as_mut().iter().flat_map(|edit| &edit.dues).for_each(|due| due.note_commit(&self.journal));
         let mut changes = Vec::with_capacity(8);
         let lsn = Lsn(self.journal.last().0 + 1);
+        let is_essential = !edits.as_mut().iter().all(|edit| edit.is_implied);
+        if is_essential {
+            self.last_essential.set(lsn);
+        }
         let inodes: Vec<_> =
             edits.into_iter().filter_map(|edit| self.apply(edit, lsn, &mut changes)).collect();
         self.ledger.borrow_mut().drain_changes(&mut changes);
@@ -335,6 +343,9 @@ impl InodeCache {
         let rests_on = inodes.iter().map(|inode| inode.rests_on.get()).max().unwrap_or_default();
         for inode in inodes {
             inode.last_change.set(lsn);
+            if is_essential {
+                inode.last_essential.set(lsn);
+            }
             // A deadlist is shown to nobody, and would pass this on to every later change.
             if !inode.fields().has(Flag::History) {
                 inode.rests_on.set(rests_on);

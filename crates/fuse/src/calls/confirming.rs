@@ -61,12 +61,13 @@ impl Adapter {
 
     /// Must follow every change that no close will confirm, with all the `files` whose `ctime` it has changed.
     pub(super) async fn confirm_change(&self, files: impl IntoIterator<Item = FileId>) {
+        let files = Vec::from_iter(files);
         if self.succession.get().is_none() && !self.confirms_everything() {
             return self.confirm_for_others(files).await;
         }
         failpoint("fuse.confirm.begin").await;
         // It fails only if the node has stopped, and then no success is let out.
-        _ = Box::pin(self.fs.commit_all()).await;
+        _ = self.fs.commit_change(&files).await;
         failpoint("fuse.confirm.end").await;
         self.confirm_for_others(files).await;
     }

@@ -15,6 +15,7 @@ use std::time::Duration;
 use allmend_env::{self as env, Instant, timeout};
 use allmend_format::inode::Flag;
 use allmend_format::{FileId, NodeId};
+use allmend_journal::Lsn;
 use allmend_locks::Mode;
 
 use super::access::Access;
@@ -66,12 +67,12 @@ impl<'a> Asker<'a> {
         let file = edit.file();
         edit.inherit_age(fs.age_of_vacant(dir, name));
         edit.prepare_link(dir, name);
-        fs.commit([edit]).await?;
+        let prepared = fs.commit([edit]).await?;
         let child = fs.newborn(file);
         let steps = [step(name, None, Some(&child))];
         // Nobody else can want the file yet, so it may as well wait for a silent owner.
         fs.directories.routes.with(dir, Route::take_sign_of_life);
-        let verdict = fs.send_update(self.owner, dir, &self.access.description, &steps).await;
+        let verdict = fs.send_update(self.owner, dir, &self.access.description, &steps, prepared).await;
         let verdict = self.resolve(verdict, &steps, Some(&child), None).await?;
         Ok(self.entry(verdict, &child)?.map(|entry| (entry, child)))
     }
@@ -95,8 +96,8 @@ impl<'a> Asker<'a> {
         edit.add_links(1, now())?;
         edit.inherit_age(fs.age_of_vacant(self.dir, name));
         edit.prepare_link(self.dir, name);
-        fs.commit([edit]).await?;
-        let verdict = self.update(&[step(name, None, Some(&child))], Some(&child), None).await?;
+        let prepared = fs.commit([edit]).await?;
+        let verdict = self.update(prepared, &[step(name, None, Some(&child))], Some(&child), None).await?;
         self.entry(verdict, &child)
     }
 
@@ -107,12 +108,13 @@ impl<'a> Asker<'a> {
             return Ok(None);
         }
         let keeping = self.check_replacement(name, &file, is_directory).await?;
-        self.fs.commit([self.prepare_removal(name, &file, keeping).await?]).await?;
-        let verdict = self.update(&[step(name, Some(&file), None)], None, Some(&file)).await?;
+        let prepared = self.fs.commit([self.prepare_removal(name, &file, keeping).await?]).await?;
+        let verdict = self.update(prepared, &[step(name, Some(&file), None)], None, Some(&file)).await?;
         Ok((verdict == Verdict::Done).then_some(file.id))
     }
 
-    /// Renames within the directory. The file that is moved keeps its link, so nothing of it is prepared.
+    /// Renames within the directory. The file that is moved keeps its link, so nothing of it is prepared. Its new `ctime`
+    /// goes to the disk while the owner is asked, and is taken back if the owner refuses. Nobody sees the file in between.
     pub(crate) async fn rename(&self, from: &[u8], to: &[u8], rule: Rename) -> Result<Option<Renamed>> {
         let source = self.guess(from).await?;
         let Some((moved, replaced)) = self.lock_for_rename(source, to, rule).await? else { return Ok(None) };
@@ -123,24 +125,32 @@ impl<'a> Asker<'a> {
         self.fs.quotas.check_rename(moved.id, &moved.fields(), [self.access.description.quota(); 2])?;
         self.fs.expect_turn(&moved, self.caller, None).await?;
         self.fs.before_leaving_name(&moved, (self.dir, from), self.access.description.quota()).await;
+        let (mut edits, mut stamp) = (Vec::new(), Edit::new(self.fs, &moved, self.space));
         if let Some(replaced) = &replaced {
             let keeping = self.check_replacement(to, replaced, moved.id.is_directory()).await?;
-            let mut heir = Edit::new(self.fs, &moved, self.space);
-            heir.inherit_age(keeping.age);
-            self.fs.commit([self.prepare_removal(to, replaced, keeping).await?, heir]).await?;
+            stamp.inherit_age(keeping.age);
+            edits.push(self.prepare_removal(to, replaced, keeping).await?);
         }
+        stamp.inherit_age(self.fs.age_of_vacant(self.dir, to));
+        let old_time = std::mem::replace(&mut stamp.fields().changed, now());
+        edits.push(if replaced.is_some() { stamp } else { stamp.owed() });
+        // A crash must not keep this change and lose what the caller did before it.
+        let earlier = self.fs.last_essential.get().max(moved.last_change.get());
+        let stamped = self.fs.commit(edits).await?;
+        let prior = if replaced.is_some() { stamped } else { earlier };
         let steps = [step(from, Some(&moved), None), step(to, replaced.as_ref(), Some(&moved))];
-        let verdict = self.update(&steps, None, replaced.as_ref()).await;
+        let update = self.update(prior, &steps, None, replaced.as_ref());
+        let (durable, verdict) = tokio::join!(self.fs.journal.durable(stamped), update);
         moved.names.changed();
-        match verdict? {
-            Verdict::Done => {}
-            Verdict::Found(Some(_)) if rule == Rename::NoReplace => return Err(Error::Exists),
-            _ => return Ok(None),
+        let verdict = verdict?;
+        durable?;
+        if verdict != Verdict::Done {
+            let mut edit = Edit::new(self.fs, &moved, self.space).owed();
+            edit.fields().changed = old_time;
+            self.fs.commit([edit]).await?;
+            let is_taken = matches!(verdict, Verdict::Found(Some(_))) && rule == Rename::NoReplace;
+            return if is_taken { Err(Error::Exists) } else { Ok(None) };
         }
-        let mut edit = Edit::new(self.fs, &moved, self.space).owed();
-        edit.fields().changed = now();
-        edit.inherit_age(self.fs.age_of_vacant(self.dir, to));
-        self.fs.commit([edit]).await?;
         moved.names.add(self.dir, to);
         Ok(Some(Renamed { moved: moved.id, other: replaced.map(|replaced| replaced.id) }))
     }
@@ -180,10 +190,10 @@ impl<'a> Asker<'a> {
         if let Some(replaced) = &replaced {
             edits.push(self.prepare_removal(to, replaced, keeping).await?);
         }
-        fs.commit(edits).await?;
+        let prepared = fs.commit(edits).await?;
         drop(own);
         let verdict = self
-            .update(&[step(to, replaced.as_ref(), Some(&moved))], Some(&moved), replaced.as_ref())
+            .update(prepared, &[step(to, replaced.as_ref(), Some(&moved))], Some(&moved), replaced.as_ref())
             .await?;
         Ok((verdict == Verdict::Done).then(|| Renamed { moved: moved.id, other: replaced.map(|it| it.id) }))
     }
@@ -202,9 +212,9 @@ impl<'a> Asker<'a> {
         fs.before_leaving_name(&moved, (self.dir, from), self.access.description.quota()).await;
         let mut edit = Edit::new(fs, &own, self.space);
         edit.set_entry(to, source, now()).await?;
-        fs.commit(self.prepare_move(from, &moved, edit, key)?).await?;
+        let prepared = fs.commit(self.prepare_move(from, &moved, edit, key)?).await?;
         drop(own);
-        let verdict = self.update(&[step(from, Some(&moved), None)], None, Some(&moved)).await?;
+        let verdict = self.update(prepared, &[step(from, Some(&moved), None)], None, Some(&moved)).await?;
         Ok((verdict == Verdict::Done).then_some(Renamed { moved: moved.id, other: None }))
     }
 
@@ -377,25 +387,26 @@ impl<'a> Asker<'a> {
     /// Whether the owner is alive. Once a request has been sent, its files stay locked until the owner answers or
     /// is recovered, so none is sent blindly. The call's lookup has mostly just shown it. Otherwise the owner is asked
     /// while the prepared links are written.
-    async fn is_owner_alive(&self, name: &[u8]) -> bool {
+    async fn is_owner_alive(&self, name: &[u8], prior: Lsn) -> bool {
         let (fs, take) = (self.fs, || self.fs.directories.routes.with(self.dir, Route::take_sign_of_life));
         take() == Some(true)
-            || tokio::join!(fs.journal.durable(fs.journal.last()), async {
+            || tokio::join!(fs.journal.durable(prior), async {
                 (self.find(name).await, take()).0
             })
             .1
             .is_some()
     }
 
-    /// Sends the update, and resolves the links of the files that were to gain and to lose the last name in it.
+    /// Sends the update after the transaction `prior`, and resolves the links of the files that were to gain and to lose the last name in it.
     async fn update(
         &self,
+        prior: Lsn,
         steps: &[Step<'_>],
         gains: Option<&Exclusive>,
         loses: Option<&Exclusive>,
     ) -> Result<Verdict> {
-        let verdict = match self.is_owner_alive(&steps[0].name).await {
-            true => self.fs.send_update(self.owner, self.dir, &self.access.description, steps).await,
+        let verdict = match self.is_owner_alive(&steps[0].name, prior).await {
+            true => self.fs.send_update(self.owner, self.dir, &self.access.description, steps, prior).await,
             false => Ok(Verdict::Declined),
         };
         self.resolve(verdict, steps, gains, loses).await

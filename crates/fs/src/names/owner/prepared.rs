@@ -2,7 +2,7 @@
 //!
 //! A file's link count is in the asker's journal and its name in the owner's, whose commit decides. So before it
 //! asks, the asker makes the link durable as *prepared*: the inode counts it, and says where the name would be.
-//! Afterwards it *resolves* the link, by keeping it or dropping it.
+//! Afterwards it *resolves* the link, by keeping it or dropping it. The call does not wait for that to be durable.
 //!
 //! If the asker dies in between, the next node to lock the file resolves the link, by looking whether the name
 //! exists. Nothing but that one request can have changed the answer, since the file has been locked throughout.
@@ -165,6 +165,8 @@ impl Fs {
         if is_moving {
             return Box::pin(self.resolve_move(edit, exists)).await;
         }
+        // A second resolving would give a file that loses its link another `ctime`, which matters if it can still be reached.
+        edit.is_implied = exists || edit.fields().links == 0 && self.open_file(file.id).is_none();
         self.commit([edit]).await.map(drop)
     }
 

@@ -9,6 +9,7 @@ use std::borrow::Cow;
 use allmend_env::{self as env, failpoint};
 use allmend_format::item::DirEntry;
 use allmend_format::{FileId, NodeId};
+use allmend_journal::Lsn;
 use allmend_locks::Mode;
 use serde::{Deserialize, Serialize};
 
@@ -80,7 +81,7 @@ enum Attempt {
 }
 
 impl Fs {
-    /// Has `owner` make `steps` in `dir`, as one.
+    /// Has `owner` make `steps` in `dir`, as one, once the transactions up to `prior` are durable.
     ///
     /// The first step gives a name to, or takes one from, a file that the caller has locked, and the caller knows
     /// that it has not been made yet. So if the owner dies, a look at that name tells whether the update happened.
@@ -90,10 +91,11 @@ impl Fs {
         dir: FileId,
         description: &Description,
         steps: &[Step<'_>],
+        prior: Lsn,
     ) -> Result<Verdict> {
         // That includes the resolving of any earlier link of these files, which a look would get wrong from now on.
         failpoint("fs.update.before_prepare_is_durable").await;
-        self.journal.durable(self.journal.last()).await?;
+        self.journal.durable(prior).await?;
         failpoint("fs.update.before_request").await;
         let witness = steps[0].file().expect("a step changes something");
         let is_too_old = self.cluster.protocol_with(owner).is_some_and(|it| it < RECEIPTED_UPDATE.since);

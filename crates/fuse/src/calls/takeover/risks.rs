@@ -357,7 +357,8 @@ impl Adapter {
                 _ => self.fs.unconfirmed(file),
             };
             // Such a change may lie in other files too.
-            let commit = self.fs.open_commit().filter(|_| kind == Kind::Change && opcode != Opcode::Write);
+            let is_open = kind == Kind::Change && opcode != Opcode::Write && !is_confirmed;
+            let commit = self.fs.open_commit().filter(|_| is_open);
             for what in what.into_iter().chain(commit.map(Unconfirmed::Changes)) {
                 is_risky = true;
                 if is_confirmed {
