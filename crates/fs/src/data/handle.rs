@@ -332,7 +332,7 @@ impl Fs {
         self.open_files.borrow().contains_key(&file)
     }
 
-    pub(super) fn open_file(&self, file: FileId) -> Option<Rc<OpenFile>> {
+    pub(crate) fn open_file(&self, file: FileId) -> Option<Rc<OpenFile>> {
         self.open_files.borrow().get(&file)?.upgrade()
     }
 }
