@@ -390,11 +390,9 @@ impl<'a> Asker<'a> {
     async fn is_owner_alive(&self, name: &[u8], prior: Lsn) -> bool {
         let (fs, take) = (self.fs, || self.fs.directories.routes.with(self.dir, Route::take_sign_of_life));
         take() == Some(true)
-            || tokio::join!(fs.journal.durable(prior), async {
-                (self.find(name).await, take()).0
-            })
-            .1
-            .is_some()
+            || tokio::join!(fs.journal.durable(prior), async { (self.find(name).await, take()).0 })
+                .1
+                .is_some()
     }
 
     /// Sends the update after the transaction `prior`, and resolves the links of the files that were to gain and to lose the last name in it.

@@ -280,7 +280,7 @@ impl Adapter {
         let (succession, handle) = (&admitted.succession, handle_of(opcode, request));
         self.ask_patience_for(kind, request.inode()).await;
         let is_risky = || match kind {
-            Kind::Change => true,
+            Kind::Change => now() >= self.fs.cluster().lease_end() || !self.stays_unseen(opcode, request),
             // It may end the evidence that a lock or a page has outlasted the lease.
             Kind::Look | Kind::Sync | Kind::Release
                 if now() >= self.fs.cluster().lease_end()
@@ -291,7 +291,7 @@ impl Adapter {
             Kind::Look => self.file_of(request.inode()).is_some_and(|it| self.fs.unconfirmed(it).is_some()),
             _ => false,
         };
-        if !succession.risks.has_heard_from_disk(&self.fs) && is_risky() {
+        if !succession.hearing.has_heard_from_disk(&self.fs) && is_risky() {
             Box::pin(succession.hear_from_disk(&self.fs)).await;
             if self.fs.expect_not_stopped().is_err() && self.is_serving() {
                 // To begin it now would only keep the successor from carrying it out.

@@ -10,6 +10,7 @@
 //! - `ahead` keeps a write that has come in pieces from being written twice.
 //! - `begun` finishes the changes that the last node had not answered.
 //! - `risks` keeps the list of who would lose something, and keeps it short.
+//! - `hearing` keeps a node that is cut off from adding to that list.
 //! - `descriptors` keeps the table of what is open.
 //! - `directories` makes up for the moves that no node has heard of.
 //! - `dismissed` makes up for the calls that were failed while no node served.
@@ -29,6 +30,7 @@ mod directories;
 mod dismissed;
 mod ends;
 mod handover;
+mod hearing;
 mod jobs;
 mod locks;
 mod patience;
@@ -54,6 +56,7 @@ use self::descriptors::Descriptor;
 pub use self::descriptors::{lockers, open_inodes};
 pub use self::dismissed::note_dismissal;
 pub use self::ends::OldEnds;
+use self::hearing::Hearing;
 pub use self::jobs::{Held, Holder, Jobs, Loser, Loss, Member};
 use self::risks::Risks;
 use super::Adapter;
@@ -91,6 +94,7 @@ pub struct Succession {
     working: Cell<usize>,
     ends: ends::Ends,
     risks: Risks,
+    hearing: Hearing,
     locks: Rc<locks::LockRecords>,
     /// The last node that has served, and then those that have tried to succeed it.
     predecessors: Vec<allmend_format::NodeId>,
@@ -142,6 +146,7 @@ impl Adapter {
             change: Notify::new(),
             working: Cell::default(),
             risks: Risks::default(),
+            hearing: Hearing::default(),
             patience: Default::default(),
             descriptors: RefCell::default(),
             lockers: RefCell::default(),

@@ -2,9 +2,6 @@
 //!
 //! A thread is entered before it is told of a change that is not durable, whether that is its own or a neighbour's. It is
 //! taken out once the change is durable, which this node hurries.
-//!
-//! A node that is cut off goes on answering until its lease ends, and nothing of that time will ever be durable. So no
-//! change is begun, and none that is unconfirmed is shown, unless the disk has answered a moment ago.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Instant, now, sleep, sleep_until, spawn};
-use allmend_format::{FileId, SECTOR_BYTES};
+use allmend_format::FileId;
 use allmend_fs::{Commit, Fs, Unconfirmed};
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
@@ -25,9 +22,6 @@ use crate::calls::Adapter;
 use crate::calls::handles::OpenFile;
 use crate::protocol::abi::{NodeId, Opcode};
 use crate::tables::Record;
-
-/// How lately the disk must have answered. Jobs that change something within this time after a cut are lost.
-const HEARD_WITHIN: Duration = Duration::from_millis(4);
 
 /// A sleep of no time would not yield.
 const ROUND_MIN: Duration = Duration::from_micros(100);
@@ -112,52 +106,9 @@ pub struct Risks {
     entered: Notify,
     /// Signalled by a change that is worth no waiting for others.
     hurry: Notify,
-    heard_at: Cell<Instant>,
-    is_asking: Cell<bool>,
-    heard: Notify,
-}
-
-impl Risks {
-    pub fn has_heard_from_disk(&self, fs: &Fs) -> bool {
-        self.has_fresh_answer(fs) && now() < fs.cluster().lease_end()
-    }
-
-    /// Any command will do that was sent lately, so a node that keeps the disk busy need not ask.
-    fn has_fresh_answer(&self, fs: &Fs) -> bool {
-        self.heard_at.get().elapsed() < HEARD_WITHIN || fs.cluster().disk().since_served() < HEARD_WITHIN
-    }
 }
 
 impl Succession {
-    /// Returns once the disk has answered and the node has its lease, or has stopped.
-    pub(super) async fn hear_from_disk(self: &Rc<Self>, fs: &Rc<Fs>) {
-        loop {
-            _ = fs.cluster().lease().await;
-            if !self.risks.has_fresh_answer(fs) {
-                let heard = self.risks.heard.notified();
-                self.ask_disk(fs);
-                heard.await;
-            }
-            if now() < fs.cluster().lease_end() || fs.cluster().why_stopped().is_some() {
-                return;
-            }
-        }
-    }
-
-    fn ask_disk(self: &Rc<Self>, fs: &Rc<Fs>) {
-        if self.risks.is_asking.replace(true) {
-            return;
-        }
-        let (this, disk) = (self.clone(), fs.cluster().disk().urgent());
-        spawn(async move {
-            // Even an error is an answer.
-            _ = disk.read(0, SECTOR_BYTES).await;
-            this.risks.heard_at.set(now());
-            this.risks.is_asking.set(false);
-            this.risks.heard.notify_waiters();
-        });
-    }
-
     fn add_risk(&self, stake: Stake, scene: Scene) -> Record {
         let record = self.tables.risks.add(&stake.to_words());
         if let Some(annex) = self.tables.risks_annex.beside(&self.tables.risks, record) {

@@ -64,7 +64,7 @@ pub(super) struct Caller {
 }
 
 impl Caller {
-    fn path(&self, name: &str) -> String {
+    pub fn path(&self, name: &str) -> String {
         format!("{}/{name}", self.top).trim_end_matches('/').into()
     }
 

@@ -7,6 +7,7 @@
 
 mod call;
 mod local;
+mod waits;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -21,6 +22,7 @@ pub use self::call::Call;
 use self::call::{Caller, View};
 use self::local::Local;
 pub use self::local::{APPEND_ONLY, IMMUTABLE};
+pub use self::waits::{after_a_cut, round_trips};
 use super::{Hall, Seat};
 use crate::dice::{self, one_in};
 

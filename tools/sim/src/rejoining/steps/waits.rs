@@ -1,0 +1,135 @@
+//! What one change waits for when the disk is far away, and whom it puts at risk when the disk has gone.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::sim::{self, Sim};
+use allmend_env::{Task, sleep, timeout};
+use futures::future::join_all;
+
+use super::{BYSTANDER, Case, PATIENCE, RIVAL, Scene, Step, Trial, VICTIM};
+use crate::rejoining::Hall;
+
+/// To the disk and back. Messages between nodes take next to nothing beside it.
+const ROUND_TRIP: Duration = Duration::from_millis(12);
+
+/// The call is made so often. A heartbeat or a checkpoint gets in the way of some.
+const TRIALS: usize = 9;
+
+/// Long enough for the disk's last answer to count no more, and well within the lease.
+const PAUSE: Duration = Duration::from_millis(25);
+
+/// How often a neighbour looks at the files.
+const LOOK_PERIOD: Duration = Duration::from_millis(3);
+
+/// Has `work` done on three mounts that confirm every change at once.
+fn in_hall<T>(work: impl AsyncFnOnce(&Hall) -> T) -> T {
+    Sim::new(1).block_on(async {
+        let hall = Hall::open(3, &[0]).await;
+        join_all(hall.seats.iter().map(|seat| seat.await_service())).await;
+        let outcome = work(&hall).await;
+        hall.close().await;
+        outcome
+    })
+}
+
+fn trial<'a>(hall: &'a Hall, number: usize, case: &'a Case, scene: Scene) -> Trial<'a> {
+    Trial {
+        seats: &hall.seats,
+        top: format!("trial{number}"),
+        case,
+        scene,
+        step: Step::Never,
+        has_rival: false,
+    }
+}
+
+/// How many round trips to the disk the call of `case` waits for in a row, in the median. Meanwhile so many `neighbours` on its
+/// node keep changing files of their own.
+pub fn round_trips(case: &Case, scene: Scene, neighbours: usize) -> u32 {
+    in_hall(async |hall| {
+        for seat in &hall.seats {
+            sim::set_link_delay(seat.host, hall.disk_host, ROUND_TRIP / 2);
+            sim::set_link_delay(hall.disk_host, seat.host, ROUND_TRIP / 2);
+        }
+        let mut times = Vec::new();
+        for number in 0..TRIALS {
+            let (trial, is_over) = (trial(hall, number, case, scene), Rc::new(Cell::new(false)));
+            trial.set_scene().await;
+            let work = Vec::from_iter((0..neighbours).map(|it| trial.keep_changing(it, is_over.clone())));
+            // This brings the locks of the paths here.
+            trial.view(VICTIM).await;
+            sleep(PAUSE).await;
+            let began = sim::elapsed();
+            trial.make(VICTIM, &case.call).await.expect("nothing has failed");
+            times.push(sim::elapsed() - began);
+            is_over.set(true);
+            join_all(work).await;
+        }
+        times.sort_unstable();
+        times[TRIALS / 2].div_duration_f64(ROUND_TRIP).round() as u32
+    })
+}
+
+/// Makes the call of `case` on a node that has just lost its disk and will end, beside a job that keeps looking at `paths`, and reads the first
+/// if it `has_it_open`. Panics if that job is barred, or the change is not made once.
+pub fn after_a_cut(case: &Case, scene: Scene, paths: &'static [&'static str], has_it_open: bool) {
+    in_hall(async |hall| {
+        let (trial, seat, is_over) =
+            (trial(hall, 0, case, scene), &hall.seats[VICTIM], Rc::new(Cell::new(false)));
+        let mut local = trial.set_scene().await;
+        let neighbour = trial.keep_looking(paths, has_it_open, is_over.clone());
+        sleep(4 * PAUSE).await;
+        sim::cut(seat.host, hall.disk_host);
+        sleep(PAUSE).await;
+        let answer = trial.make(VICTIM, &case.call);
+        sleep(Duration::from_secs(1)).await;
+        seat.host.power_off();
+        sim::mend(seat.host, hall.disk_host);
+        let answer = timeout(PATIENCE, answer).await.unwrap_or_else(|_| panic!("{trial}: the call hangs"));
+        seat.await_service().await;
+        is_over.set(true);
+        neighbour.await;
+        assert!(seat.barred.borrow().is_empty(), "{trial}: a job was barred");
+        assert_eq!(answer, local.make(case.call.clone()), "{trial}: the answer");
+        for node in [VICTIM, RIVAL, BYSTANDER] {
+            assert_eq!(trial.view(node).await, local.view(), "{trial}: what node {node} shows");
+        }
+    });
+}
+
+impl Trial<'_> {
+    /// Has the neighbour with this `number` change a file that no view shows.
+    fn keep_changing(&self, number: usize, is_over: Rc<Cell<bool>>) -> Task<()> {
+        self.start(VICTIM, async move |caller| {
+            let file =
+                caller.open(&format!("b/.{number}"), libc::O_WRONLY | libc::O_CREAT | libc::O_APPEND).await;
+            let file = file.expect("nothing has failed");
+            while !is_over.get() {
+                caller.process.write(&file, 0, b"-").await.expect("nothing has failed");
+                sleep(crate::dice::up_to_ms(&[3])).await;
+            }
+            caller.process.close(file).await.expect("nothing has failed");
+        })
+    }
+
+    fn keep_looking(&self, paths: &'static [&'static str], opens: bool, is_over: Rc<Cell<bool>>) -> Task<()> {
+        self.start(VICTIM, async move |caller| {
+            let open = async || caller.open(paths[0], libc::O_RDONLY).await.expect("it is there");
+            let file = if opens { Some(open().await) } else { None };
+            while !is_over.get() {
+                if let Some(file) = &file {
+                    _ = caller.process.read(file, 0, 1).await;
+                }
+                for path in paths {
+                    _ = caller.process.stat((&*caller.path(path)).into()).await;
+                }
+                sleep(LOOK_PERIOD).await;
+            }
+            if let Some(file) = file {
+                _ = caller.process.close(file).await;
+            }
+        })
+    }
+}
