@@ -131,7 +131,7 @@ pub trait Device: Any + Fencing + Trials {
     /// A count that changes whenever any controller answers anything, be it only a ping or one step of a login.
     fn times_heard(&self) -> u64;
 
-    /// How long ago the newest read or write was sent that has succeeded. Of several LUNs, only the first counts.
+    /// How long ago a read or a write last succeeded. Of several LUNs, only the first counts.
     fn since_served(&self) -> std::time::Duration;
 
     /// The address from which this node reaches the disk. Unless told otherwise, it meets its peers there.

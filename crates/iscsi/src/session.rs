@@ -77,7 +77,7 @@ pub(crate) struct Session {
     pub lost_writes: LostWrites,
     /// How many reads and writes have succeeded.
     pub transfers: Cell<u64>,
-    /// When the newest of those was sent.
+    /// When the last of those was answered.
     pub served_at: Cell<Instant>,
     /// Until when nothing more is logged of commands that are turned away.
     pub quiet_until: Cell<Instant>,

@@ -195,7 +195,7 @@ fn a_look_beside_a_write_vouches_only_for_one_that_is_confirmed_at_its_first_att
 }
 
 #[test]
-fn a_command_counts_as_served_from_when_it_was_sent() {
+fn a_command_counts_as_served_from_its_answer_and_not_before() {
     simulate(1, async || {
         let (disk, slow) = (disk_with(""), std::time::Duration::from_millis(50));
         let session = log_in(&disk, "").await.unwrap();
@@ -204,7 +204,13 @@ fn a_command_counts_as_served_from_when_it_was_sent() {
         session.read(0, 512).await.unwrap();
         assert!(session.since_served() < slow);
         disk.set_faults(Faults { latency_us: slow.as_micros() as u32, ..Faults::default() });
-        session.read(0, 512).await.unwrap();
-        assert!(session.since_served() >= slow);
+        let meanwhile = async {
+            sleep(slow * 4 / 5).await;
+            session.since_served()
+        };
+        let (read, meanwhile) = tokio::join!(session.read(0, 512), meanwhile);
+        read.unwrap();
+        assert!(meanwhile >= slow * 4 / 5);
+        assert!(session.since_served() < slow / 5);
     });
 }
