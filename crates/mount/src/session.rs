@@ -443,7 +443,8 @@ async fn answer_requests(adapter: Rc<Adapter>, device: Rc<Device>) {
                         request = next => request,
                         never = stay_awake => never,
                     };
-                    polling.waited(idle_since.elapsed(), device.has_one_caller());
+                    let (wait, disk) = (idle_since.elapsed(), adapter.fs().cluster().disk());
+                    polling.waited(wait, device.has_one_caller(), disk.since_served() < wait);
                     turn_end = now() + TURN;
                     request
                 }
