@@ -5,7 +5,7 @@ use allmend_journal::Lsn;
 
 use crate::error::Result;
 use crate::inode::Exclusive;
-use crate::{Fs, interrupt};
+use crate::{Caller, Fs, interrupt};
 
 /// The transactions up to one point.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -20,7 +20,7 @@ pub enum Unconfirmed {
     Writes,
 }
 
-/// Held by a write that keeps its file locked until it is durable. Nobody can have seen it, so it is not [`Unconfirmed`].
+/// Held by a change that keeps its file locked until it is durable. Nobody can have seen it, so it is not [`Unconfirmed`].
 pub(crate) struct Withheld<'a>(&'a Exclusive);
 
 impl<'a> Withheld<'a> {
@@ -69,6 +69,17 @@ impl Fs {
     /// Every transaction so far, unless they are all durable.
     pub fn open_commit(&self) -> Option<Commit> {
         Some(Commit(self.journal.last())).filter(|it| !self.is_committed(*it))
+    }
+
+    /// The last transaction that must be durable before another node makes a change for `caller`. A crash must not keep that
+    /// change and lose what the caller did before it.
+    pub(crate) fn last_before(&self, caller: &dyn Caller) -> Lsn {
+        if caller.has_left_nothing_unconfirmed() { Lsn::ZERO } else { self.last_essential.get() }
+    }
+
+    /// Whether `file` is here, and has no second name by which a change of it could be seen.
+    pub fn has_one_link(&self, file: FileId) -> bool {
+        self.inodes.borrow().get(&file).is_some_and(|inode| inode.fields().links.get() == 1)
     }
 
     /// Makes the running call's change of `files` durable. If a directory's owner has made it, that leaves only what the call

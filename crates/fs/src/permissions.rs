@@ -67,6 +67,11 @@ pub trait Caller {
     fn withholds_write(&self) -> bool {
         false
     }
+
+    /// Whether each of its earlier changes was durable when it returned.
+    fn has_left_nothing_unconfirmed(&self) -> bool {
+        false
+    }
 }
 
 /// The capabilities that bear on files, numbered as in Linux.

@@ -43,7 +43,8 @@ fn an_append_and_its_close_wait_for_the_data_and_one_commit() {
 
 #[test]
 fn a_change_that_an_owner_has_made_waits_for_no_commit_of_its_neighbours() {
-    assert_eq!(round_trips(&case(&[LARGE], Unlink("a/f")), SHARED, 3), 2);
+    let calls = [Unlink("a/f"), Rename("a/f", "a/new", 0)];
+    assert_eq!(calls.map(|call| round_trips(&case(&[LARGE], call), SHARED, 2)), [2, 1]);
 }
 
 #[test]
@@ -53,10 +54,25 @@ fn a_busy_node_does_not_ask_a_slow_disk_whether_it_is_there() {
 
 #[test]
 fn a_change_of_names_that_comes_after_a_cut_costs_no_job() {
-    for scene in [OWN, SHARED] {
-        changes_of_names()
-            .iter()
-            .for_each(|case| after_a_cut(case, scene, &["a/f", "a/new", "a/d", "a"], false));
+    for scene in [OWN, SHARED, Scene { is_maker: false, ..SHARED }, Scene { is_owner: true, ..SHARED }] {
+        for case in changes_of_names() {
+            for path in ["a/f", "a/new", "a/d", "a"] {
+                after_a_cut(&case, scene, path, false);
+            }
+        }
+    }
+}
+
+#[test]
+fn nor_does_a_move_to_another_directory() {
+    let setups = [vec![LARGE], vec![LARGE, Write("b/f", 0..9, 2)]];
+    for shared in [&[][..], &["a"], &["b"], &["a", "b"]] {
+        for setup in &setups {
+            let case = case(setup, Rename("a/f", "b/f", 0));
+            for path in ["a/f", "b/f"] {
+                after_a_cut(&case, Scene { shared, ..OWN }, path, false);
+            }
+        }
     }
 }
 
@@ -65,8 +81,8 @@ fn nor_does_one_of_a_file_that_a_neighbour_can_reach_in_another_way() {
     for (scene, call) in
         [OWN, SHARED].into_iter().flat_map(|it| [(it, Unlink("a/f")), (it, Rename("a/f", "a/new", 0))])
     {
-        after_a_cut(&case(&[LARGE], call.clone()), scene, &["a/f"], true);
-        after_a_cut(&case(&[LARGE, Link("a/f", "b/f")], call), scene, &["b/f"], false);
+        after_a_cut(&case(&[LARGE], call.clone()), scene, "a/f", true);
+        after_a_cut(&case(&[LARGE, Link("a/f", "b/f")], call), scene, "b/f", false);
     }
 }
 
@@ -74,7 +90,7 @@ fn nor_does_one_of_a_file_that_a_neighbour_can_reach_in_another_way() {
 fn nor_does_a_change_of_a_file_that_a_neighbour_follows() {
     for call in [Append("a/f", 20, 2), Write("a/f", 0..20, 2), Set("a/f", Size(9)), Set("a/f", Mode(0o600))] {
         for has_it_open in [false, true] {
-            after_a_cut(&case(&[LARGE], call.clone()), OWN, &["a/f"], has_it_open);
+            after_a_cut(&case(&[LARGE], call.clone()), OWN, "a/f", has_it_open);
         }
     }
 }

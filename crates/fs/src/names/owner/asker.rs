@@ -21,6 +21,7 @@ use allmend_locks::Mode;
 use super::access::Access;
 use super::route::Route;
 use super::update::{Step, Verdict};
+use crate::durability::Withheld;
 use crate::inode::tree::Tree;
 use crate::inode::txn::Edit;
 use crate::inode::{Backing, Exclusive, now};
@@ -108,6 +109,7 @@ impl<'a> Asker<'a> {
             return Ok(None);
         }
         let keeping = self.check_replacement(name, &file, is_directory).await?;
+        let _withheld = Withheld::begin(&file);
         let prepared = self.fs.commit([self.prepare_removal(name, &file, keeping).await?]).await?;
         let verdict = self.update(prepared, &[step(name, Some(&file), None)], None, Some(&file)).await?;
         Ok((verdict == Verdict::Done).then_some(file.id))
@@ -134,8 +136,8 @@ impl<'a> Asker<'a> {
         stamp.inherit_age(self.fs.age_of_vacant(self.dir, to));
         let old_time = std::mem::replace(&mut stamp.fields().changed, now());
         edits.push(if replaced.is_some() { stamp } else { stamp.owed() });
-        // A crash must not keep this change and lose what the caller did before it.
-        let earlier = self.fs.last_essential.get().max(moved.last_change.get());
+        let earlier = self.fs.last_before(self.caller).max(moved.last_change.get());
+        let _withheld = (Withheld::begin(&moved), replaced.as_ref().map(Withheld::begin));
         let stamped = self.fs.commit(edits).await?;
         let prior = if replaced.is_some() { stamped } else { earlier };
         let steps = [step(from, Some(&moved), None), step(to, replaced.as_ref(), Some(&moved))];
@@ -152,7 +154,7 @@ impl<'a> Asker<'a> {
             return if is_taken { Err(Error::Exists) } else { Ok(None) };
         }
         moved.names.add(self.dir, to);
-        Ok(Some(Renamed { moved: moved.id, other: replaced.map(|replaced| replaced.id) }))
+        Ok(Some(Renamed { moved: moved.id, other: replaced.as_ref().map(|replaced| replaced.id) }))
     }
 
     /// Moves a file here from a directory that has no other owner. Its old name is the fallback.
@@ -190,12 +192,14 @@ impl<'a> Asker<'a> {
         if let Some(replaced) = &replaced {
             edits.push(self.prepare_removal(to, replaced, keeping).await?);
         }
+        let _withheld = (Withheld::begin(&moved), replaced.as_ref().map(Withheld::begin));
         let prepared = fs.commit(edits).await?;
         drop(own);
         let verdict = self
             .update(prepared, &[step(to, replaced.as_ref(), Some(&moved))], Some(&moved), replaced.as_ref())
             .await?;
-        Ok((verdict == Verdict::Done).then(|| Renamed { moved: moved.id, other: replaced.map(|it| it.id) }))
+        Ok((verdict == Verdict::Done)
+            .then(|| Renamed { moved: moved.id, other: replaced.as_ref().map(|it| it.id) }))
     }
 
     /// Moves a file from here to a vacant name in a directory that has no other owner. That name is the fallback.
@@ -212,6 +216,7 @@ impl<'a> Asker<'a> {
         fs.before_leaving_name(&moved, (self.dir, from), self.access.description.quota()).await;
         let mut edit = Edit::new(fs, &own, self.space);
         edit.set_entry(to, source, now()).await?;
+        let _withheld = Withheld::begin(&moved);
         let prepared = fs.commit(self.prepare_move(from, &moved, edit, key)?).await?;
         drop(own);
         let verdict = self.update(prepared, &[step(from, Some(&moved), None)], None, Some(&moved)).await?;

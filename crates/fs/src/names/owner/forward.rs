@@ -147,8 +147,7 @@ impl Fs {
     ) -> Result<Option<Renamed>> {
         let dir = lane.id.dir;
         for _ in 0..ROUNDS_MAX {
-            // A crash must not keep this change and lose what the caller did before it.
-            self.journal.durable(self.journal.last()).await?;
+            self.journal.durable(self.last_before(caller)).await?;
             failpoint("fs.update.before_request").await;
             let (pending_request, request) =
                 (PendingRequest::Forwarded(lane.id.serial), (lane.id, call, guess, &credentials));

@@ -39,6 +39,8 @@ pub struct Sender<'a> {
     pub withholds_write: bool,
     /// Whether an overlay has lent it its mounter's capabilities, which `/proc` does not show.
     has_loan: bool,
+    /// See [`Adapter::confirms_everything`].
+    is_all_confirmed: bool,
 }
 
 impl Sender<'_> {
@@ -109,6 +111,10 @@ impl Caller for Sender<'_> {
         self.withholds_write
     }
 
+    fn has_left_nothing_unconfirmed(&self) -> bool {
+        self.is_all_confirmed
+    }
+
     fn is_capable(&self, capability: Capability, uid: u32, gid: u32) -> bool {
         // The request speaks only of the first user namespace (`capable` in `fuse_direct_io`). Root of another may still
         // have the capability over this file (`in_group_or_capable`).
@@ -140,6 +146,7 @@ impl Adapter {
             header: request.header,
             credentials: OnceCell::new(),
             has_loan: self.overlays.has_lent_to(request.header.thread),
+            is_all_confirmed: self.confirms_everything(),
             keeps_set_id: None,
             doomed: Vec::new(),
             means: None,

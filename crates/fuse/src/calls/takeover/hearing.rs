@@ -100,7 +100,7 @@ impl Adapter {
     fn is_only_way(&self, name: &Name) -> bool {
         self.cache.inodes.borrow().called(name).is_some_and(|inode| {
             !inode.file.id.is_directory()
-                && inode.attributes.told().nlink == 1
+                && self.fs.has_one_link(inode.file.id)
                 && !inode.file.any_inode(|it| it.opens.get() > 0)
         })
     }

@@ -20,7 +20,7 @@ const TRIALS: usize = 9;
 /// Long enough for the disk's last answer to count no more, and well within the lease.
 const PAUSE: Duration = Duration::from_millis(25);
 
-/// How often a neighbour looks at the files.
+/// How often a neighbour looks at its file.
 const LOOK_PERIOD: Duration = Duration::from_millis(3);
 
 /// Has `work` done on three mounts that confirm every change at once.
@@ -72,14 +72,14 @@ pub fn round_trips(case: &Case, scene: Scene, neighbours: usize) -> u32 {
     })
 }
 
-/// Makes the call of `case` on a node that has just lost its disk and will end, beside a job that keeps looking at `paths`, and reads the first
+/// Makes the call of `case` on a node that has just lost its disk and will end, beside a job that keeps looking at `path`, and reads it
 /// if it `has_it_open`. Panics if that job is barred, or the change is not made once.
-pub fn after_a_cut(case: &Case, scene: Scene, paths: &'static [&'static str], has_it_open: bool) {
+pub fn after_a_cut(case: &Case, scene: Scene, path: &'static str, has_it_open: bool) {
     in_hall(async |hall| {
         let (trial, seat, is_over) =
             (trial(hall, 0, case, scene), &hall.seats[VICTIM], Rc::new(Cell::new(false)));
         let mut local = trial.set_scene().await;
-        let neighbour = trial.keep_looking(paths, has_it_open, is_over.clone());
+        let neighbour = trial.keep_looking(path, has_it_open, is_over.clone());
         sleep(4 * PAUSE).await;
         sim::cut(seat.host, hall.disk_host);
         sleep(PAUSE).await;
@@ -114,17 +114,15 @@ impl Trial<'_> {
         })
     }
 
-    fn keep_looking(&self, paths: &'static [&'static str], opens: bool, is_over: Rc<Cell<bool>>) -> Task<()> {
+    fn keep_looking(&self, path: &'static str, opens: bool, is_over: Rc<Cell<bool>>) -> Task<()> {
         self.start(VICTIM, async move |caller| {
-            let open = async || caller.open(paths[0], libc::O_RDONLY).await.expect("it is there");
+            let open = async || caller.open(path, libc::O_RDONLY).await.expect("it is there");
             let file = if opens { Some(open().await) } else { None };
             while !is_over.get() {
                 if let Some(file) = &file {
                     _ = caller.process.read(file, 0, 1).await;
                 }
-                for path in paths {
-                    _ = caller.process.stat((&*caller.path(path)).into()).await;
-                }
+                _ = caller.process.stat((&*caller.path(path)).into()).await;
                 sleep(LOOK_PERIOD).await;
             }
             if let Some(file) = file {
