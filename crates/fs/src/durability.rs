@@ -74,11 +74,7 @@ impl Fs {
     /// The last transaction that must be durable before another node makes a change for `caller`. A crash must not keep that
     /// change and lose what the caller did before it.
     pub(crate) fn last_before(&self, caller: &dyn Caller) -> Lsn {
-        if caller.has_left_nothing_unconfirmed() && crate::trial("rename") {
-            Lsn::ZERO
-        } else {
-            self.last_essential.get()
-        }
+        if caller.has_left_nothing_unconfirmed() { Lsn::ZERO } else { self.last_essential.get() }
     }
 
     /// Whether `file` is here, and has no second name by which a change of it could be seen.
@@ -90,7 +86,7 @@ impl Fs {
     /// has since done to those files, and the commits that other calls have under way are not waited for.
     #[allmend_env::boxed]
     pub async fn commit_change(&self, files: &[FileId]) -> Result<()> {
-        if !interrupt::is_made_by_owner() || !crate::trial("resolve") {
+        if !interrupt::is_made_by_owner() {
             return self.commit_all().await;
         }
         let last_of = |file| Some(self.inodes.borrow().get(file)?.last_essential.get());

@@ -191,10 +191,3 @@ impl Fs {
         self.this.upgrade().expect("a call is running on it")
     }
 }
-
-/// Whether the trial with this name is on.
-pub fn trial(name: &str) -> bool {
-    static ON: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("ALLMEND_TRIALS").unwrap_or_default());
-    ON.contains(name)
-}

@@ -215,7 +215,7 @@ impl Fs {
         let written = self.write_back_if_buffered(handle.file()).await;
         failpoint("fs.flush.before_commit").await;
         // Whatever other nodes did to the file or its names was durable before this node saw it.
-        match crate::trial("close") && self.is_confirmed_with_names(handle.file()) {
+        match self.is_confirmed_with_names(handle.file()) {
             true => self.expect_not_stopped()?,
             false => self.commit_all().await?,
         }

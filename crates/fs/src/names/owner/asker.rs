@@ -139,7 +139,7 @@ impl<'a> Asker<'a> {
         let earlier = self.fs.last_before(self.caller).max(moved.last_change.get());
         let _withheld = (Withheld::begin(&moved), replaced.as_ref().map(Withheld::begin));
         let stamped = self.fs.commit(edits).await?;
-        let prior = if replaced.is_some() || !crate::trial("rename") { stamped } else { earlier };
+        let prior = if replaced.is_some() { stamped } else { earlier };
         let steps = [step(from, Some(&moved), None), step(to, replaced.as_ref(), Some(&moved))];
         let update = self.update(prior, &steps, None, replaced.as_ref());
         let (durable, verdict) = tokio::join!(self.fs.journal.durable(stamped), update);

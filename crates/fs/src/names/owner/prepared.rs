@@ -166,8 +166,7 @@ impl Fs {
             return Box::pin(self.resolve_move(edit, exists)).await;
         }
         // A second resolving would give a file that loses its link another `ctime`, which matters if it can still be reached.
-        edit.is_implied = crate::trial("resolve")
-            && (exists || edit.fields().links == 0 && self.open_file(file.id).is_none());
+        edit.is_implied = exists || edit.fields().links == 0 && self.open_file(file.id).is_none();
         self.commit([edit]).await.map(drop)
     }
 

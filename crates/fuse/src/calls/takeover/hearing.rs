@@ -83,7 +83,7 @@ impl Adapter {
     pub(super) fn stays_unseen(&self, opcode: Opcode, request: &Request) -> bool {
         use Opcode::*;
         match opcode {
-            _ if self.may_leave_to_close(opcode) || !allmend_fs::trial("unseen") => false,
+            _ if self.may_leave_to_close(opcode) => false,
             // A look at a directory, or a walk through it, waits for its changes.
             Create | Mkdir | Mknod | Symlink | Rmdir => true,
             Unlink => request.clone().take_name().is_ok_and(|it| self.is_only_way(&(request.inode(), it))),
