@@ -15,9 +15,6 @@ const SHORT_WAIT: Duration = Duration::from_micros(120);
 /// are, and for a round trip to the disk. Among many callers such waits would add up to polling all the time.
 const SHORT_WAIT_ALONE: Duration = Duration::from_micros(500);
 
-/// The same if the disk has answered meanwhile. A write takes two round trips, and the node would be woken after each.
-const SHORT_WAIT_WITH_DISK: Duration = Duration::from_millis(3);
-
 /// How many short waits in a row start polling.
 const STREAK_MIN: u32 = 16;
 
@@ -51,12 +48,8 @@ impl Polling {
     }
 
     /// Notes how long the node has just waited for a request.
-    pub fn waited(&mut self, wait: Duration, has_one_caller: bool, has_used_disk: bool) {
-        self.short_wait = match (has_one_caller, has_used_disk) {
-            (false, _) => SHORT_WAIT,
-            (true, false) => SHORT_WAIT_ALONE,
-            (true, true) => SHORT_WAIT_WITH_DISK,
-        };
+    pub fn waited(&mut self, wait: Duration, has_one_caller: bool) {
+        self.short_wait = if has_one_caller { SHORT_WAIT_ALONE } else { SHORT_WAIT };
         if wait < self.short_wait {
             self.streak = self.streak.wrapping_add(1);
         } else if has_one_caller && self.streak >= STREAK_PROVEN {
@@ -79,7 +72,7 @@ mod tests {
     fn slow_wake_ups_make_a_streak_only_for_a_caller_that_is_alone() {
         let streak = |has_one_caller| {
             let mut polling = Polling::new();
-            (0..STREAK_MIN).for_each(|_| polling.waited(2 * SHORT_WAIT, has_one_caller, false));
+            (0..STREAK_MIN).for_each(|_| polling.waited(2 * SHORT_WAIT, has_one_caller));
             polling.streak
         };
         assert_eq!([false, true].map(streak), [0, STREAK_MIN]);
@@ -89,8 +82,8 @@ mod tests {
     fn polling_outlasts_only_a_rare_long_wait_of_a_caller_that_is_alone() {
         let polls_after = |short_waits, long_waits, has_one_caller| {
             let mut polling = Polling { processors: usize::MAX, ..Polling::new() };
-            (0..short_waits).for_each(|_| polling.waited(Duration::ZERO, has_one_caller, false));
-            (0..long_waits).for_each(|_| polling.waited(SHORT_WAIT_ALONE, has_one_caller, false));
+            (0..short_waits).for_each(|_| polling.waited(Duration::ZERO, has_one_caller));
+            (0..long_waits).for_each(|_| polling.waited(SHORT_WAIT_ALONE, has_one_caller));
             !polling.patience().is_zero()
         };
         assert!(polls_after(STREAK_PROVEN, 1, true));

@@ -443,8 +443,7 @@ async fn answer_requests(adapter: Rc<Adapter>, device: Rc<Device>) {
                         request = next => request,
                         never = stay_awake => never,
                     };
-                    let (wait, disk) = (idle_since.elapsed(), adapter.fs().cluster().disk());
-                    polling.waited(wait, device.has_one_caller(), disk.since_served() < wait);
+                    polling.waited(idle_since.elapsed(), device.has_one_caller());
                     turn_end = now() + TURN;
                     request
                 }
