@@ -77,11 +77,6 @@ impl Fs {
         if caller.has_left_nothing_unconfirmed() { Lsn::ZERO } else { self.last_essential.get() }
     }
 
-    /// Whether `file` is here, and has no second name by which a change of it could be seen.
-    pub fn has_one_link(&self, file: FileId) -> bool {
-        self.inodes.borrow().get(&file).is_some_and(|inode| inode.fields().links.get() == 1)
-    }
-
     /// Makes the running call's change of `files` durable. If a directory's owner has made it, that leaves only what the call
     /// has since done to those files, and the commits that other calls have under way are not waited for.
     #[allmend_env::boxed]

@@ -72,8 +72,8 @@ impl Lowering {
         Unanswered::count(&self.writes)
     }
 
-    pub fn unanswered_writes(&self) -> u32 {
-        self.writes.get()
+    pub fn has_one_write(&self) -> bool {
+        self.writes.get() == 1
     }
 
     pub(super) fn is_behind_rename(&self) -> bool {

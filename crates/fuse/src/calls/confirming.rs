@@ -53,12 +53,10 @@ impl Adapter {
     /// Whether a write to `inode` is to keep its file locked until it is durable. A job that saw it sooner would be killed with the
     /// node. It would wait for that commit anyway, but writes that may come several at a time must share theirs.
     pub(super) fn should_withhold(&self, inode: &Inode, is_direct: bool) -> bool {
-        self.withholds_lone_write(is_direct) && inode.size.lowering.unanswered_writes() == 1
-    }
-
-    /// The same for a write that will be its inode's only one.
-    pub(super) fn withholds_lone_write(&self, is_direct: bool) -> bool {
-        self.succession.get().is_some() && self.confirms_everything() && !is_direct
+        self.succession.get().is_some()
+            && self.confirms_everything()
+            && !is_direct
+            && inode.size.lowering.has_one_write()
     }
 
     /// Must follow every change that no close will confirm, with all the `files` whose `ctime` it has changed.

@@ -280,7 +280,7 @@ impl Adapter {
         let (succession, handle) = (&admitted.succession, handle_of(opcode, request));
         self.ask_patience_for(kind, request.inode()).await;
         let is_risky = || match kind {
-            Kind::Change => now() >= self.fs.cluster().lease_end() || !self.stays_unseen(opcode, request),
+            Kind::Change => true,
             // It may end the evidence that a lock or a page has outlasted the lease.
             Kind::Look | Kind::Sync | Kind::Release
                 if now() >= self.fs.cluster().lease_end()

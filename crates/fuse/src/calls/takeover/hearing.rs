@@ -1,11 +1,7 @@
-//! Hearing from the disk before anybody comes to depend on a change.
+//! Hearing from the disk before a change.
 //!
-//! A node that is cut off goes on answering until its lease ends, and nothing of that time will ever be durable. A job that
-//! has seen such a change is lost with the node (`risks`). So none is shown, and none is begun that could show by itself,
-//! unless the disk has answered a moment ago.
-//!
-//! A change that nobody can see before it is durable needs only the lease. If its commit never ends, the successor finds no
-//! receipt and makes it. See `journal/decisions/waits-of-a-change.md`.
+//! A node that is cut off goes on answering until its lease ends, and nothing of that time will ever be durable. So no
+//! change is begun, and none that is unconfirmed is shown, unless the disk has answered a moment ago.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -17,13 +13,8 @@ use allmend_fs::Fs;
 use tokio::sync::Notify;
 
 use super::Succession;
-use crate::cache::inodes::Name;
-use crate::calls::Adapter;
-use crate::calls::names::take_rename;
-use crate::protocol::abi::{Opcode, TransferIn};
-use crate::protocol::request::Request;
 
-/// How lately the disk must have answered. Jobs that see what is changed within this time after a cut are lost.
+/// How lately the disk must have answered. Jobs that change something within this time after a cut are lost.
 const HEARD_WITHIN: Duration = Duration::from_millis(4);
 
 /// The read of one sector by which a node asks whether it still has its disk.
@@ -73,48 +64,5 @@ impl Succession {
             this.hearing.is_asking.set(false);
             this.hearing.heard.notify_waiters();
         });
-    }
-}
-
-impl Adapter {
-    /// Whether the change that `request` asks for shows to no job, its caller included, before it is durable.
-    ///
-    /// This decides only who is put at risk. Whoever does see an unconfirmed change is entered all the same.
-    pub(super) fn stays_unseen(&self, opcode: Opcode, request: &Request) -> bool {
-        use Opcode::*;
-        match opcode {
-            _ if self.may_leave_to_close(opcode) => false,
-            // A look at a directory, or a walk through it, waits for its changes.
-            Create | Mkdir | Mknod | Symlink | Rmdir => true,
-            Unlink => request.clone().take_name().is_ok_and(|it| self.is_only_way(&(request.inode(), it))),
-            Rename | Rename2 => take_rename(&mut request.clone()).is_ok_and(|([from, to], _)| {
-                self.is_only_way(&from)
-                    && (self.cache.inodes.borrow().called(&to).is_none() || self.is_only_way(&to))
-            }),
-            Write => self.is_withheld_append(request),
-            _ => false,
-        }
-    }
-
-    /// Whether `name` is of a file that is no directory, and that no job here can reach in another way.
-    fn is_only_way(&self, name: &Name) -> bool {
-        self.cache.inodes.borrow().called(name).is_some_and(|inode| {
-            !inode.file.id.is_directory()
-                && self.fs.has_one_link(inode.file.id)
-                && !inode.file.any_inode(|it| it.opens.get() > 0)
-        })
-    }
-
-    /// An overwrite will not do, since it may have to go in place, and can then be left in doubt.
-    fn is_withheld_append(&self, request: &Request) -> bool {
-        let (Ok(inode), Ok(TransferIn { offset, file_flags, .. })) =
-            (self.inode(request.inode()), request.peek())
-        else {
-            return false;
-        };
-        let has = |flag| file_flags as libc::c_int & flag != 0;
-        (has(libc::O_APPEND) || !inode.size.may_be_above(offset))
-            && self.withholds_lone_write(has(libc::O_DIRECT))
-            && inode.size.lowering.unanswered_writes() == 0
     }
 }

@@ -22,7 +22,7 @@ pub use self::call::Call;
 use self::call::{Caller, View};
 use self::local::Local;
 pub use self::local::{APPEND_ONLY, IMMUTABLE};
-pub use self::waits::{after_a_cut, round_trips};
+pub use self::waits::{after_a_cut, beside_an_onlooker, round_trips};
 use super::{Hall, Seat};
 use crate::dice::{self, one_in};
 

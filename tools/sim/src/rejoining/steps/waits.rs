@@ -1,14 +1,15 @@
-//! What one change waits for when the disk is far away, and whom it puts at risk when the disk has gone.
+//! What one change waits for when the disk is far away, and whom it puts at risk when its commit never comes.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::sim::{self, Sim};
+use allmend_env::sim::{self, Fault, Sim};
 use allmend_env::{Task, sleep, timeout};
+use allmend_kernel_model::Result;
 use futures::future::join_all;
 
-use super::{BYSTANDER, Case, PATIENCE, RIVAL, Scene, Step, Trial, VICTIM};
+use super::{BYSTANDER, Case, Local, PATIENCE, RIVAL, Scene, Step, Trial, VICTIM};
 use crate::rejoining::Hall;
 
 /// To the disk and back. Messages between nodes take next to nothing beside it.
@@ -19,6 +20,9 @@ const TRIALS: usize = 9;
 
 /// Long enough for the disk's last answer to count no more, and well within the lease.
 const PAUSE: Duration = Duration::from_millis(25);
+
+/// How long a call is left waiting before its node ends.
+const LINGERING: Duration = Duration::from_millis(300);
 
 /// How often a neighbour looks at its file.
 const LOOK_PERIOD: Duration = Duration::from_millis(3);
@@ -72,30 +76,42 @@ pub fn round_trips(case: &Case, scene: Scene, neighbours: usize) -> u32 {
     })
 }
 
-/// Makes the call of `case` on a node that has just lost its disk and will end, beside a job that keeps looking at `path`, and reads it
-/// if it `has_it_open`. Panics if that job is barred, or the change is not made once.
-pub fn after_a_cut(case: &Case, scene: Scene, path: &'static str, has_it_open: bool) {
+/// Asks for the change of `case` on a node that has just lost its disk. Panics unless it is left to the successor.
+pub fn after_a_cut(case: &Case, scene: Scene) {
     in_hall(async |hall| {
-        let (trial, seat, is_over) =
-            (trial(hall, 0, case, scene), &hall.seats[VICTIM], Rc::new(Cell::new(false)));
-        let mut local = trial.set_scene().await;
-        let neighbour = trial.keep_looking(path, has_it_open, is_over.clone());
-        sleep(4 * PAUSE).await;
+        let (trial, seat) = (trial(hall, 0, case, scene), &hall.seats[VICTIM]);
+        let local = trial.set_scene().await;
         sim::cut(seat.host, hall.disk_host);
         sleep(PAUSE).await;
         let answer = trial.make(VICTIM, &case.call);
-        sleep(Duration::from_secs(1)).await;
+        sleep(LINGERING).await;
+        seat.is_held.set(true);
         seat.host.power_off();
         sim::mend(seat.host, hall.disk_host);
-        let answer = timeout(PATIENCE, answer).await.unwrap_or_else(|_| panic!("{trial}: the call hangs"));
-        seat.await_service().await;
+        assert_eq!(trial.view(RIVAL).await, local.view(), "{trial}: the change was begun");
+        seat.is_held.set(false);
+        trial.expect_made_once(answer, local).await;
+    });
+}
+
+/// Ends a node while the change of `case` waits for its commit, and a neighbour keeps looking at `path`. Panics if that costs a job.
+pub fn beside_an_onlooker(case: &Case, scene: Scene, path: &'static str) {
+    in_hall(async |hall| {
+        let (trial, seat, is_over) =
+            (trial(hall, 0, case, scene), &hall.seats[VICTIM], Rc::new(Cell::new(false)));
+        let local = trial.set_scene().await;
+        let (neighbour, victim) = (trial.keep_looking(path, is_over.clone()), seat.host);
+        sleep(PAUSE).await;
+        sim::on_failpoint(move |host, name| {
+            (host == victim && name == "journal.commit.before_write").then_some(Fault::Delay(2 * LINGERING))
+        });
+        let answer = trial.make(VICTIM, &case.call);
+        sleep(LINGERING).await;
+        victim.power_off();
+        sim::on_failpoint(|_, _| None);
+        trial.expect_made_once(answer, local).await;
         is_over.set(true);
         neighbour.await;
-        assert!(seat.barred.borrow().is_empty(), "{trial}: a job was barred");
-        assert_eq!(answer, local.make(case.call.clone()), "{trial}: the answer");
-        for node in [VICTIM, RIVAL, BYSTANDER] {
-            assert_eq!(trial.view(node).await, local.view(), "{trial}: what node {node} shows");
-        }
     });
 }
 
@@ -114,20 +130,23 @@ impl Trial<'_> {
         })
     }
 
-    fn keep_looking(&self, path: &'static str, opens: bool, is_over: Rc<Cell<bool>>) -> Task<()> {
+    fn keep_looking(&self, path: &'static str, is_over: Rc<Cell<bool>>) -> Task<()> {
         self.start(VICTIM, async move |caller| {
-            let open = async || caller.open(path, libc::O_RDONLY).await.expect("it is there");
-            let file = if opens { Some(open().await) } else { None };
             while !is_over.get() {
-                if let Some(file) = &file {
-                    _ = caller.process.read(file, 0, 1).await;
-                }
                 _ = caller.process.stat((&*caller.path(path)).into()).await;
                 sleep(LOOK_PERIOD).await;
             }
-            if let Some(file) = file {
-                _ = caller.process.close(file).await;
-            }
         })
+    }
+
+    /// Waits for the successor's `answer` to the call, which found the state `local`.
+    async fn expect_made_once(&self, answer: Task<Result<()>>, mut local: Local) {
+        let answer = timeout(PATIENCE, answer).await.unwrap_or_else(|_| panic!("{self}: the call hangs"));
+        self.seats[VICTIM].await_service().await;
+        assert!(self.seats[VICTIM].barred.borrow().is_empty(), "{self}: a job was barred");
+        assert_eq!(answer, local.make(self.case.call.clone()), "{self}: the answer");
+        for node in [VICTIM, RIVAL, BYSTANDER] {
+            assert_eq!(self.view(node).await, local.view(), "{self}: what node {node} shows");
+        }
     }
 }
