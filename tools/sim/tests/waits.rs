@@ -8,8 +8,8 @@ use libc::{O_EXCL, O_WRONLY};
 const OWN: Scene = Scene { shared: &[], is_owner: false, is_maker: true };
 const SHARED: Scene = Scene { shared: &["a"], ..OWN };
 
-/// Enough to have a commit under way at most times, and too few to fill the journal's window.
-const NEIGHBOURS: usize = 3;
+/// Enough to have a commit under way, and an answer of the disk's that is fresh, at most times.
+const NEIGHBOURS: usize = 6;
 
 const LARGE: Call = Write("a/f", 0..50_000, 1);
 
