@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use allmend_env::failpoint;
+use allmend_env::{self as env, failpoint};
 use allmend_format::inode::{FileKind, Time};
 use allmend_format::quota::QuotaId;
 use allmend_format::{FileId, NodeId};
@@ -52,18 +52,26 @@ impl Fs {
         }
         self.note_removal(dir, name);
         self.with_space(async |space| {
-            let mut tries = first_try(caller);
-            while let Some(owner) = self.owner_of(dir, tries).await? {
-                let ask = self.remove_through((dir, owner), name, is_directory, caller, space, &mut tries);
-                if let Some(file) = Box::pin(ask).await? {
-                    return Ok(file);
+            let (began, mut tries) = (env::now(), first_try(caller));
+            loop {
+                if let Some(owner) = self.owner_of(dir, tries).await? {
+                    let ask =
+                        self.remove_through((dir, owner), name, is_directory, caller, space, &mut tries);
+                    if let Some(file) = Box::pin(ask).await? {
+                        return Ok(file);
+                    }
+                } else {
+                    let origin = Origin::own(began, tries);
+                    let here = async |it: &Provisional<'_>| {
+                        self.remove_here(it, (dir, name), is_directory, caller, space, origin).await
+                    };
+                    match self.provisionally(here).await {
+                        Err(Error::Contended) => {}
+                        removed => return removed,
+                    }
                 }
                 tries += 1;
             }
-            self.provisionally(async |it| {
-                self.remove_here(it, (dir, name), is_directory, caller, space, Origin::insisting()).await
-            })
-            .await
         })
         .await
     }

@@ -90,8 +90,7 @@ impl Fs {
                         if self.moves_directory(names) && names.into_iter().any(is_owned) {
                             Box::pin(self.own_together(names)).await?;
                         }
-                        let origin =
-                            Origin { forwarded: None, began, insists: tries >= TRIES_MAX, borrows: false };
+                        let origin = Origin::own(began, tries);
                         let here = async |it: &Provisional<'_>| {
                             self.rename_here(it, names, rule, caller, space, origin).await
                         };

@@ -38,8 +38,9 @@ pub(super) struct Origin {
 }
 
 impl Origin {
-    pub fn insisting() -> Self {
-        Self { forwarded: None, began: env::now(), insists: true, borrows: false }
+    /// This node's own call, which has been tried so often since it `began`.
+    pub fn own(began: Instant, tries: u32) -> Self {
+        Self { forwarded: None, began, insists: tries >= TRIES_MAX, borrows: false }
     }
 }
 
@@ -60,6 +61,12 @@ pub struct Scope<const N: usize> {
 }
 
 impl<const N: usize> Scope<N> {
+    /// A scope of these `inodes`, whose names have yet to be read.
+    pub(super) fn of(inodes: Vec<Exclusive>) -> Self {
+        let (ancestors, accesses, guards) = Default::default();
+        Self { targets: [None; N], encloses: [false; N], inodes, ancestors, accesses, guards }
+    }
+
     /// One of the directories or targets.
     pub fn inode(&self, file: FileId) -> &Exclusive {
         self.find(file).expect("the file is in the scope")
@@ -111,20 +118,24 @@ impl Fs {
             let mut keys: Vec<_> = changed.chain(read).collect();
             keys.sort_unstable_by_key(|(key, mode)| (*key, *mode == Mode::Shared));
             keys.dedup_by_key(|(key, _)| *key);
-            let is_lost = |(dir, _): &(FileId, _)| self.locks.holds(Lock::File(*dir).key()).is_none();
-            if std::mem::replace(&mut has_tried, true) && !origin.insists && names.iter().any(is_lost) {
+            if names.iter().any(|(dir, _)| self.locks.is_sticky(Lock::File(*dir).key())) {
+                let files = guesses.iter().flatten().filter(|it| !it.is_directory());
+                Box::pin(try_join_all(files.map(|it| self.bring(it.file)))).await?;
+            }
+            // A call in two directories may well have to fetch one.
+            let is_lost = match names.iter().all(|(dir, _)| *dir == names[0].0) {
+                true => self.is_losing(names[0].0),
+                false => {
+                    std::mem::replace(&mut has_tried, true)
+                        && names.iter().any(|(dir, _)| self.locks.holds(Lock::File(*dir).key()).is_none())
+                }
+            };
+            if is_lost && !origin.insists {
                 env::reached("a call left a directory to the node that had taken it");
                 return Err(Error::Contended);
             }
             let Some(guards) = self.try_lock_inodes(&keys, origin).await? else { continue };
-            let mut scope = Scope {
-                targets: [None; N],
-                encloses: [false; N],
-                inodes: Vec::new(),
-                ancestors: Vec::new(),
-                accesses: Vec::new(),
-                guards,
-            };
+            let mut scope = Scope { guards, ..Scope::of(Vec::new()) };
             for (index, (dir, name)) in names.into_iter().enumerate() {
                 scope.load(provisional, dir).await?;
                 scope.inode(dir).expect_directory()?;
@@ -158,6 +169,21 @@ impl Fs {
                 self.resolve_prepared(file).await?;
             }
         }
+    }
+
+    /// Has the lock and the inode of `file` come here, for a caller that holds nothing. With an owned directory locked, it would keep
+    /// every node waiting for them. What is wrong with the inode is left for whoever uses it.
+    pub(super) async fn bring(&self, file: FileId) -> Result<()> {
+        let guard = self.take_lock(Lock::File(file).key(), Mode::Exclusive).await?;
+        _ = self.provisionally(async |it| it.load_unread(file, guard).await).await;
+        Ok(())
+    }
+
+    /// Whether a call that is to change `dir` here would have to take it back from another node.
+    fn is_losing(&self, dir: FileId) -> bool {
+        let key = Lock::File(dir).key();
+        self.locks.holds(key) != Some(Mode::Exclusive)
+            || self.locks.is_wanted(key) && !self.locks.is_sticky(key)
     }
 
     /// Adds the access locks of the targets that need one. False if any is missing, and now among `described`.
@@ -214,7 +240,7 @@ impl Fs {
 
     /// Takes the locks of inodes in their order, however often it has to start again.
     pub(super) async fn lock_inodes(&self, locks: &[(Key, Mode)]) -> Result<Vec<Guard>> {
-        let origin = Origin::insisting();
+        let origin = Origin::own(env::now(), TRIES_MAX);
         loop {
             if let Some(guards) = self.try_lock_inodes(locks, origin).await? {
                 return Ok(guards);

@@ -1,8 +1,8 @@
 //! Convoys: the forwarded renames onto one name, or all of a directory's forwarded calls on files that replace none, made together.
 //!
 //! A rename must have the file that it replaces, which that name's readers keep taking away, and each must be confirmed under its
-//! locks. One at a time, that is several round trips and three disk writes for every rename. So the owner takes the locks
-//! once for all that are waiting, has them confirmed side by side, and makes them one after another without letting go.
+//! locks. One at a time, that is several round trips and three disk writes for every rename. So the owner takes that file
+//! once for all that are waiting, and the directory's next `batch` makes them one after another, with those of its other names.
 //!
 //! Each is still a transaction of its own, with its own checks and receipt. A convoy only ever says that a call was made.
 //! Any that it could not make has changed nothing, and is run by itself.
@@ -16,23 +16,22 @@ use allmend_env::{self as env, Instant};
 use allmend_format::FileId;
 use allmend_format::inode::FileKind;
 use allmend_locks::Mode;
-use futures::future::join_all;
 use tokio::sync::oneshot;
 
 use super::CallId;
 use super::credentials::Credentials;
 use super::pending_request::Order;
 use crate::inode::tree::Tree;
-use crate::inode::{Name, Provisional};
+use crate::inode::{Exclusive, Name, Provisional};
 use crate::names::entries::Target;
-use crate::names::scope::{Origin, Scope};
+use crate::names::scope::Scope;
 use crate::space::Reservation;
 use crate::{Fs, Interrupt, Lock, Rename, Renamed, Result, interrupt};
 
 /// The most calls in one convoy. The owner does nothing else while it makes them.
-const CONVOY_MAX: usize = 32;
+const CONVOY_MAX: usize = 128;
 
-/// How long a convoy waits in all for locks that other tasks here are using. Mostly those are calls on their way to join it.
+/// How long a batch waits in all for locks that other tasks here are using. Mostly those are calls on their way to join it.
 const PATIENCE: Duration = Duration::from_millis(1);
 
 /// Names the convoy of the calls that replace no file. No entry can be called so.
@@ -64,6 +63,29 @@ struct Member {
     caller: Credentials,
     interrupt: Interrupt,
     made: oneshot::Sender<Renamed>,
+}
+
+/// One name's part of a batch.
+pub(super) struct Convoy {
+    name: Name,
+    /// The file that the name is thought to stand for.
+    guess: Option<Target>,
+    /// That file, if it was to be had, and those of the members.
+    files: Vec<Exclusive>,
+    /// Empty until the batch has the directory.
+    members: Vec<Member>,
+    /// It is dropped if those who still wait for the name had better not.
+    goes_on: oneshot::Sender<()>,
+}
+
+impl Convoy {
+    pub fn files(&self) -> &[Exclusive] {
+        &self.files
+    }
+
+    pub fn orders(&self) -> impl Iterator<Item = Order> {
+        self.members.iter().map(|member| Order::forwarded(member.id))
+    }
 }
 
 impl Fs {
@@ -105,86 +127,129 @@ impl Fs {
         }
     }
 
-    /// It goes on if this node ceases to be the owner. Those who are waiting would else be run here all the same, one at a time.
     async fn lead_convoys(self: Rc<Self>, name: Name) {
         let convoys = &self.directories.convoys.0;
         while !convoys.borrow()[&name].is_empty()
-            && self.provisionally(async |it| self.run_convoy(it, &name).await).await.is_ok()
-        {}
+            && self.provisionally(async |it| self.lead_convoy(it, &name).await).await.unwrap_or(false)
+        {
+        }
         convoys.borrow_mut().remove(&name);
     }
 
-    async fn run_convoy(&self, provisional: &Provisional<'_>, name @ (dir, to): &Name) -> Result<()> {
+    /// Locks the file under `name`, and keeps it for the next batch. Says whether another convoy may follow.
+    async fn lead_convoy(&self, provisional: &Provisional<'_>, name @ (dir, to): &Name) -> Result<bool> {
         self.room_to_free().await?;
-        let origin = Origin { insists: false, ..Origin::insisting() };
-        let mut scope = self.lock_names(provisional, [(*dir, &**to); 2], origin).await?;
-        let (mut members, give_up) = (Vec::new(), env::now() + PATIENCE);
-        for member in self.next_convoy(name) {
-            let Member { change: Change { from, to }, source, .. } = &member;
-            let dirs = [from.0, to.as_ref().map_or(from.0, |(name, _)| name.0)];
-            let mut is_complete = scope.find(source.file).is_none()
-                && self.add_if_here(provisional, &mut scope, *source, give_up).await;
-            for file in dirs.into_iter().filter(|other| other != dir) {
-                let other = Target { file, kind: FileKind::Directory };
-                is_complete = is_complete && self.add_if_here(provisional, &mut scope, other, give_up).await;
-            }
-            if is_complete {
-                scope.inode(source.file).names.changed();
-                members.push(member);
-            }
+        let (guess, mut files) = (self.directories.hints.guess(*dir, to), Vec::new());
+        // To hold a directory while the batch waits for another would break the order of locks.
+        if let Some(target) = guess.filter(|it| !it.is_directory()) {
+            let guard = self.take_lock(Lock::File(target.file).key(), Mode::Exclusive).await?;
+            files.extend(provisional.load_unread(target.file, guard).await.ok());
         }
-        env::failpoint("fs.update.owner_before_decision").await;
-        for inode in &scope.inodes {
-            self.stop_caching(inode).await;
+        let (goes_on, has_ended) = oneshot::channel();
+        self.add_convoy(*dir, Convoy { name: name.clone(), guess, files, members: Vec::new(), goes_on });
+        Ok(has_ended.await.is_ok())
+    }
+
+    /// Gives each of `convoys` those of the waiting calls whose locks are at hand. `dirs` has their directory, and gets the others
+    /// that they need.
+    pub(super) async fn gather(
+        &self,
+        provisional: &Provisional<'_>,
+        convoys: &mut Vec<Convoy>,
+        dirs: &mut Vec<Exclusive>,
+    ) {
+        if dirs[0].is_prepared() || dirs[0].expect_directory().is_err() {
+            return convoys.clear();
         }
-        let orders = join_all(members.iter().map(|it| self.accept(Order::forwarded(it.id)))).await;
+        let give_up = env::now() + PATIENCE;
+        let add = async |inodes: &mut _, wanted| self.add_if_here(provisional, inodes, wanted, give_up).await;
+        for mut convoy in std::mem::take(convoys) {
+            let (dir, name) = &convoy.name;
+            let Ok(found) = Tree::of(self, &dirs[0]).find(name).await else { continue };
+            if let Some(target) = found
+                && (target.is_directory() || !add(&mut convoy.files, target).await)
+            {
+                if found != convoy.guess {
+                    self.directories.hints.note(*dir, name, found);
+                    _ = convoy.goes_on.send(());
+                }
+                continue;
+            }
+            for member in self.next_convoy(&convoy.name) {
+                let Member { change: Change { from, to }, source, .. } = &member;
+                let mut is_complete = convoy.files.iter().all(|file| file.id != source.file)
+                    && add(&mut convoy.files, *source).await;
+                for file in [from.0, to.as_ref().map_or(from.0, |(name, _)| name.0)] {
+                    is_complete = is_complete && add(dirs, Target { file, kind: FileKind::Directory }).await;
+                }
+                if is_complete {
+                    convoy.members.push(member);
+                }
+            }
+            convoy.files.iter().for_each(|file| file.names.changed());
+            convoys.push(convoy);
+        }
+    }
+
+    /// Makes the calls of `convoy`, each of which takes one of the `orders`. `dirs` are left as they are.
+    pub(super) async fn make_convoy(
+        &self,
+        Convoy { name, files, members, goes_on, .. }: Convoy,
+        dirs: &mut Vec<Exclusive>,
+        orders: &mut impl Iterator<Item = Option<Order>>,
+    ) {
         if members.len() > 1 {
             env::reached("forwarded calls were made together");
         }
-        let space = Reservation::empty(&self.pool);
+        let (count, mut scope) = (dirs.len(), Scope::of(dirs.drain(..).chain(files).collect()));
         for (member, order) in members.into_iter().zip(orders) {
-            if order.is_none() {
+            match order {
+                Some(order) => _ = self.make_call(&mut scope, &name, member, order).await,
                 // Or its silent asker would be waited for again.
-                member.interrupt.raise();
-                continue;
+                None => member.interrupt.raise(),
             }
-            let Change { from, to: new } = &member.change;
-            let second = new.as_ref().map_or(name, |(name, _)| name);
-            let names = [from, second].map(|(dir, name)| (*dir, &**name));
-            for (index, (dir, name)) in names.into_iter().enumerate() {
-                scope.targets[index] = Tree::of(self, scope.inode(dir)).find(name).await?;
+        }
+        dirs.extend(scope.inodes.drain(..count));
+        _ = goes_on.send(());
+    }
+
+    /// Makes one call of the convoy for `name`.
+    async fn make_call(&self, scope: &mut Scope<2>, name: &Name, member: Member, order: Order) -> Result<()> {
+        let Change { from, to: new } = &member.change;
+        let second = new.as_ref().map_or(name, |(name, _)| name);
+        let names = [from, second].map(|(dir, name)| (*dir, &**name));
+        for (index, (dir, name)) in names.into_iter().enumerate() {
+            scope.targets[index] = Tree::of(self, scope.inode(dir)).find(name).await?;
+        }
+        // Only a file under the convoy's own name has been locked to be replaced.
+        let is_locked = |it: Target| scope.find(it.file).is_some_and(|file| !file.is_prepared());
+        if scope.targets[1].is_some_and(|it| second != name || it.is_directory() || !is_locked(it)) {
+            self.directories.hints.note(second.0, &second.1, scope.targets[1]);
+            if *self.convoy_for(&member).1 != *NOWHERE {
+                self.line_up(member);
             }
-            // Only the file under the convoy's own name has been locked to be replaced.
-            if second != name && scope.targets[1].is_some() {
-                self.directories.hints.note(second.0, &second.1, scope.targets[1]);
-                if self.convoy_for(&member) != *name {
-                    self.line_up(member);
-                }
-                continue;
-            }
-            let (order, caller) = (order.map(|order| (member.id, order)), &member.caller);
+            return Ok(());
+        }
+        if scope.targets[0] == Some(member.source) {
+            let (order, caller) = (Some((member.id, order)), &member.caller);
+            let space = Reservation::empty(&self.pool);
             let call = async {
                 if let Some((_, rule)) = new {
-                    return self.rename_locked(&scope, names, *rule, caller, &space, order).await;
+                    return self.rename_locked(scope, names, *rule, caller, &space, order).await;
                 }
-                let moved = self.remove_locked(&scope, names[0], false, caller, &space, order).await?;
-                Ok(Renamed { moved, other: None })
+                self.remove_locked(scope, names[0], false, caller, &space, order).await.map(Renamed::only)
             };
-            if scope.targets[0] == Some(member.source)
-                && let Ok(renamed) = member.interrupt.scope(call).await
-            {
-                _ = member.made.send(renamed);
-            }
+            _ = member.made.send(member.interrupt.scope(call).await?);
         }
         Ok(())
     }
 
-    /// Sees that `scope` has `wanted`, with no link in doubt. The directory is locked already, so this is out of order:
-    /// it fetches no lock, and waits for one only until it must `give_up`.
+    /// Sees that `inodes` have `wanted`, with no link in doubt. The directory is locked already, so this is out of order:
+    /// it fetches no lock and no inode, and waits for a lock that is here only until it must `give_up`.
     async fn add_if_here(
         &self,
         provisional: &Provisional<'_>,
-        scope: &mut Scope<2>,
+        inodes: &mut Vec<Exclusive>,
         wanted: Target,
         give_up: Instant,
     ) -> bool {
@@ -195,12 +260,13 @@ impl Fs {
             }
             cached => cached,
         };
-        if scope.find(wanted.file).is_none()
+        if inodes.iter().all(|inode| inode.id != wanted.file)
+            && self.is_loaded(wanted.file)
             && let Some(guard) = take().await
         {
-            scope.inodes.extend(provisional.load_exclusive(wanted.file, guard).await.ok());
+            inodes.extend(provisional.load_unread(wanted.file, guard).await.ok());
         }
-        scope.find(wanted.file).is_some_and(|inode| {
+        inodes.iter().find(|inode| inode.id == wanted.file).is_some_and(|inode| {
             !inode.is_prepared()
                 && inode.kind() == wanted.kind
                 && (!wanted.is_directory() || inode.expect_directory().is_ok())

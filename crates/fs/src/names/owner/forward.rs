@@ -9,6 +9,7 @@ use std::borrow::Cow;
 use allmend_env::{self as env, failpoint};
 use allmend_format::item::DirEntry;
 use allmend_format::{FileId, NodeId};
+use allmend_journal::Lsn;
 use allmend_locks::Mode;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,7 @@ use super::pending_request::{Order, PendingRequest};
 use super::reading::Reading;
 use super::receipt::{CallId, Lane};
 use super::route::TRIES_MAX;
+use crate::inode::tree::Tree;
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Provisional};
 use crate::intent::{self, Note};
@@ -70,6 +72,7 @@ enum Reply {
     Done(Renamed),
     /// With one of [`REFUSALS`], unless the answer to one of these queries would have changed that.
     Refused(usize, Vec<Query>),
+    /// Nothing has changed, and the asker is to look for the owner again.
     NotOwner,
     Failed,
 }
@@ -203,7 +206,8 @@ impl Fs {
                 Ok(files) => Reply::Done(files),
                 // The change may yet be replayed, so this node, which is stopping, must not deny it.
                 Err(Error::Stopped) => fs.fall_silent().await,
-                Err(Error::Contended) => Reply::NotOwner,
+                // After a failure the asker would take the directory, though it may only have been slow to confirm.
+                Err(Error::Contended | Error::Interrupted) => Reply::NotOwner,
                 Err(error) => {
                     let is_it =
                         |refusal: &Error| std::mem::discriminant(refusal) == std::mem::discriminant(&error);
@@ -239,22 +243,24 @@ impl Fs {
             self.own_together(names.each_ref().map(|(dir, name)| (*dir, &**name))).await?;
         }
         if let Some(source) = guess {
-            let key = Lock::File(source.file).key();
-            let dirs = || call.names().iter().map(|(dir, _)| *dir);
-            let others = || dirs().filter(|dir| *dir != id.dir).map(|dir| Lock::File(dir).key());
+            let others = || call.names().iter().map(|(dir, _)| *dir).filter(|dir| *dir != id.dir);
             for _ in 0..FETCHES_MAX {
-                // The file is fetched with nothing else held, so that the calls which queue for one name fetch theirs side
+                // The files are fetched with nothing else held, so that the calls which queue for one directory fetch theirs side
                 // by side.
-                drop(self.locks.lock(key, Mode::Exclusive).await?);
+                tokio::join!(self.bring(source.file), self.guess_replaced(id.dir, call)).0?;
                 let Some(change) = call.for_convoy().filter(|_| !source.is_directory()) else { break };
                 for other in others() {
-                    drop(self.take_lock(other, Mode::Exclusive).await?);
+                    self.bring(other).await?;
                 }
                 if let Some(renamed) = self.join_convoy(id, change, source, caller).await? {
                     return Ok(renamed);
                 }
-                let is_at_hand = |key| self.locks.lock_cached(key, Mode::Exclusive).is_some();
-                if is_at_hand(key) && others().all(is_at_hand) {
+                if !self.locks.is_sticky(Lock::File(id.dir).key()) {
+                    return Err(Error::Contended);
+                }
+                let is_at_hand =
+                    |file| self.locks.lock_cached(Lock::File(file).key(), Mode::Exclusive).is_some();
+                if is_at_hand(source.file) && others().all(is_at_hand) {
                     break;
                 }
             }
@@ -276,6 +282,20 @@ impl Fs {
             outcome
         };
         self.with_space(async |space| self.provisionally(async |it| run(it, space).await).await).await
+    }
+
+    /// Leaves a hint of the file that `call` would replace in `dir`. Updates leave none.
+    async fn guess_replaced(&self, dir: FileId, call: &Call<'_>) {
+        let Some((_, name)) = call.names().get(1).filter(|(to_dir, _)| *to_dir == dir) else { return };
+        let Some(guard) = self.as_owner(dir, Mode::Shared).await else { return };
+        // Nobody is told what this finds.
+        let guess = self.provisionally(async |provisional| {
+            let locked = provisional.load_part(dir, guard, |_| Lsn::default()).await?;
+            locked.expect_directory()?;
+            self.directories.hints.note(dir, name, Tree::of(self, &locked).find(name).await?);
+            Ok(())
+        });
+        _ = guess.await;
     }
 
     /// Commits the `edits` of a removal or a rename over `inodes`. If the call was `forwarded`, the commit carries

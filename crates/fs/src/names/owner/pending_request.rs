@@ -20,13 +20,14 @@
 //! A withdrawal cannot overtake its request. Both go over one link, which keeps their order through any reconnection,
 //! and the owner lists a pending request in the very turn in which it gets it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::future::pending;
 use std::time::Duration;
 
-use allmend_env::{Instant, failpoint, now, reached, sleep_until, timeout};
+use allmend_env::{Instant, failpoint, now, reached, sleep, sleep_until};
 use allmend_format::{FileId, NodeId};
+use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -210,24 +211,52 @@ impl Fs {
     pub(super) async fn renew(&self, order: Order, dir: FileId) -> Option<Order> {
         reached("an update was overtaken");
         let renewed = Order { seen_waiting: Some(now()), ..order };
-        self.directories.hushes.during(dir, self.is_confirmed(order)).await.then_some(renewed)
+        self.directories
+            .hushes
+            .during(dir, self.is_confirmed(order, sleep(PATIENCE)))
+            .await
+            .then_some(renewed)
     }
 
     /// The same `order`, if its asker may be served and its caller is still waiting. The owner must hold every lock that the
     /// change takes, with nothing of them cached above. For as long as it does, what it gets here is accepted again at once.
     pub(super) async fn accept(&self, order: Order) -> Option<Order> {
+        self.accept_by(order, async { sleep(PATIENCE).await }).await
+    }
+
+    /// [`Self::accept`] for each of `orders`, side by side. Their confirmations queue up here, so the owner's patience begins
+    /// anew with each.
+    pub(super) async fn accept_all(&self, orders: Vec<Order>) -> Vec<Option<Order>> {
+        let deadline = Cell::new(Instant::ZERO);
+        let accept = async |order| {
+            let silence = async {
+                deadline.set(now() + PATIENCE);
+                while now() < deadline.get() {
+                    sleep_until(deadline.get()).await;
+                }
+            };
+            self.accept_by(order, silence).await.inspect(|_| deadline.set(now() + PATIENCE))
+        };
+        join_all(orders.into_iter().map(accept)).await
+    }
+
+    async fn accept_by(&self, order: Order, give_up: impl Future<Output = ()>) -> Option<Order> {
         let may_serve = order.is_accepted || self.cluster.may_serve(order.asker).await.unwrap_or(false);
         // If its process has ended, its caller has had an error. If not, it tries again.
         let is_wanted = may_serve
             && self.cluster.is_connected_to(order.asker)
-            && (order.is_accepted || order.is_in_term() || self.is_confirmed(order).await);
+            && (order.is_accepted || order.is_in_term() || Box::pin(self.is_confirmed(order, give_up)).await);
         is_wanted.then_some(Order { is_accepted: true, ..order })
     }
 
-    async fn is_confirmed(&self, Order { asker, pending_request, .. }: Order) -> bool {
+    async fn is_confirmed(&self, order: Order, give_up: impl Future<Output = ()>) -> bool {
         reached("an owner asked for a confirmation");
         self.counters.confirmations.update(|count| count + 1);
-        matches!(Box::pin(timeout(PATIENCE, self.ask(asker, CONFIRM, &pending_request))).await, Ok(Ok(true)))
+        tokio::select! {
+            biased;
+            answer = self.ask(order.asker, CONFIRM, &order.pending_request) => matches!(answer, Ok(true)),
+            () = give_up => false,
+        }
     }
 
     pub(super) fn serve_pending_requests(&self) {
