@@ -1,6 +1,7 @@
 //! What the owner of a directory keeps with its inode. `names/owner/ownership.rs` begins and ends each term.
 
 use std::cell::{Cell, RefCell};
+use std::time::Duration;
 
 use allmend_env::{self as env, Instant};
 use allmend_format::NodeId;
@@ -31,6 +32,11 @@ struct Term {
     allowance: u32,
     /// The latest changes for other nodes, as far back as one node asked for them all.
     streak: Option<Streak>,
+    /// About how long the lock takes to leave and to come back. Calls arrive in bursts, and changes later than the questions
+    /// that precede them, so what has lasted less than this says nothing about the load.
+    round_trip: Duration,
+    /// When a change was last made or asked for.
+    wanted_at: Instant,
 }
 
 /// Changes that one node has had made in a row.
@@ -39,6 +45,7 @@ struct Streak {
     /// The directory's version after the last of them.
     version: u64,
     changes: u32,
+    began: Instant,
 }
 
 impl Ownership {
@@ -47,6 +54,14 @@ impl Ownership {
         if let Some(term) = &mut *self.term.borrow_mut() {
             term.log.record(keys, version, lsn);
             term.allowance = ALLOWANCE_MAX.min(term.allowance + QUESTIONS_PER_CHANGE);
+            term.wanted_at = env::now();
+        }
+    }
+
+    /// Notes that another node has asked for a change, which may have to wait.
+    pub fn note_request(&self) {
+        if let Some(term) = &mut *self.term.borrow_mut() {
+            term.wanted_at = env::now();
         }
     }
 
@@ -64,7 +79,7 @@ impl Ownership {
     pub fn is_worth_a_question(&self) -> bool {
         self.term.borrow_mut().as_mut().is_some_and(|term| {
             term.allowance = term.allowance.saturating_sub(1);
-            term.allowance > 0
+            term.allowance > 0 || term.wanted_at.elapsed() < term.round_trip
         })
     }
 
@@ -72,9 +87,9 @@ impl Ownership {
     pub fn is_monopolised_by(&self, asker: NodeId, version: u64) -> bool {
         let Some(term) = &mut *self.term.borrow_mut() else { return false };
         let streak = term.streak.take().filter(|last| last.node == asker && last.version + 1 == version);
-        let changes = streak.map_or(1, |last| last.changes + 1);
-        term.streak = Some(Streak { node: asker, version, changes });
-        changes >= MONOPOLY_CHANGES
+        let (changes, began) = streak.map_or((1, env::now()), |last| (last.changes + 1, last.began));
+        term.streak = Some(Streak { node: asker, version, changes, began });
+        changes >= MONOPOLY_CHANGES && began.elapsed() >= term.round_trip
     }
 
     /// Expects more changes for other nodes `until` then.
@@ -83,9 +98,10 @@ impl Ownership {
     }
 
     /// Begins a term at the `version` that the transaction `lsn` made. False if it replaces one that had not ended.
-    pub fn begin_term(&self, version: u64, lsn: Lsn) -> bool {
+    pub fn begin_term(&self, version: u64, lsn: Lsn, round_trip: Duration) -> bool {
+        let log = ChangeLog::starting_at(version, lsn);
         let term =
-            Term { log: ChangeLog::starting_at(version, lsn), allowance: QUESTIONS_PER_CHANGE, streak: None };
+            Term { log, allowance: QUESTIONS_PER_CHANGE, streak: None, round_trip, wanted_at: env::now() };
         self.term.replace(Some(Box::new(term))).is_none()
     }
 

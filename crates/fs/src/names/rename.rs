@@ -151,7 +151,7 @@ impl Fs {
             self.owner_of(dir, TRIES_MAX).await?;
             match self.locks.is_sticky(Lock::File(dir).key()) {
                 true => Ok(()),
-                false => self.own_if_in_demand(&self.exclusive(dir).await?).await,
+                false => self.own_if_in_demand(&self.exclusive(dir).await?, env::now()).await,
             }
         };
         let own = async |dir| match take(dir).await {

@@ -22,10 +22,10 @@ use crate::{Error, Fs, Interrupt, Result, interrupt};
 
 /// Each directory's next batch. It is listed until it has its lock.
 #[derive(Default)]
-pub struct Batches(RefCell<BTreeMap<FileId, Batch>>);
+pub struct Batches(pub(super) RefCell<BTreeMap<FileId, Batch>>);
 
 #[derive(Default)]
-struct Batch {
+pub(super) struct Batch {
     updates: Vec<Member>,
     convoys: Vec<Convoy>,
 }

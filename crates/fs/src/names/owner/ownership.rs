@@ -10,9 +10,11 @@ use std::time::Duration;
 
 use allmend_env::{self as env, Instant};
 use allmend_format::inode::Flag;
+use allmend_format::item::{CONTENT, RECEIPTS};
 use allmend_format::{FileId, NodeId};
 use allmend_locks::Mode;
 
+use crate::inode::tree::Tree;
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Inode, Shared, age};
 use crate::space::Reservation;
@@ -23,6 +25,9 @@ pub(super) const LULL: Duration = Duration::from_millis(1500);
 
 /// A change this soon after another node's shows demand, even in a directory that is new.
 const AT_ONCE: Duration = Duration::from_millis(20);
+
+/// The disk writes in a row that it takes to give a lock up.
+const HANDOFF_WRITES: u32 = 3;
 
 /// A directory is *busy* with so many changes between two of those looks. They take about a twentieth of the owner's thread.
 const BUSY_CHANGES: u64 = 200;
@@ -77,8 +82,8 @@ impl Exclusive {
 }
 
 impl Fs {
-    /// Makes this node the owner of `dir` if that is in demand.
-    pub(crate) async fn own_if_in_demand(&self, dir: &Exclusive) -> Result<()> {
+    /// Makes this node the owner of `dir` if that is in demand. Its lock was `asked_at` that time.
+    pub(crate) async fn own_if_in_demand(&self, dir: &Exclusive, asked_at: Instant) -> Result<()> {
         if !dir.is_in_demand() || dir.expect_directory().is_err() || dir.is_prepared() {
             return Ok(());
         }
@@ -88,15 +93,25 @@ impl Fs {
             edit.fields().set(Flag::Described, true);
             self.commit([edit]).await?;
         }
+        // Or each leaf would keep every node waiting when it is first needed. A failure is left for whoever needs that.
+        let tree = Tree::of(self, dir);
+        _ = tokio::join!(tree.read_ahead(*CONTENT.start()), tree.read_ahead(*RECEIPTS.start()));
         env::reached("a directory got an owner");
         self.counters.ownerships.update(|count| count + 1);
         // Other nodes may have read it until now.
         self.directories.shown.note_all(dir.id);
-        if dir.ownership.begin_term(dir.block().version(), dir.last_change.get()) {
+        let round_trip = (asked_at.elapsed() + self.mean_write() * HANDOFF_WRITES).min(LULL);
+        if dir.ownership.begin_term(dir.block().version(), dir.last_change.get(), round_trip) {
             env::spawn(own_until_idle(self.this.clone(), Rc::downgrade(&dir.inode)));
         }
         dir.guard().set_sticky(true);
         Ok(())
+    }
+
+    /// How long the disk has taken for a small write.
+    fn mean_write(&self) -> Duration {
+        let writes = self.disk.raw().stats().write_latency;
+        Duration::from_secs_f64(writes.seconds / writes.count.max(1) as f64)
     }
 
     /// Has this node's kernel forget `file`, which is about to be changed for another node. A directory is then

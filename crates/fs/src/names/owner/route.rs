@@ -223,7 +223,7 @@ impl Fs {
 
     async fn reach_slowly(&self, dir: FileId, mode: Mode, insists: bool) -> Result<Reach> {
         let (key, routes) = (Lock::File(dir).key(), &self.directories.routes);
-        let held = self.locks.holds(key);
+        let (held, asked_at) = (self.locks.holds(key), env::now());
         let is_blocked = |owner| self.cluster.is_blocked(Blockage::Recovery(owner));
         if let Some(owner) = (!insists).then(|| self.known_owner(dir)).flatten() {
             return Ok(Reach::There(owner));
@@ -241,11 +241,11 @@ impl Fs {
             }
         };
         routes.forget(dir);
-        if mode == Mode::Shared || held == Some(Mode::Exclusive) {
+        if mode == Mode::Shared || held == Some(Mode::Exclusive) || self.locks.is_sticky(key) {
             return Ok(Reach::Here(guard));
         }
         let locked = self.load_exclusive(dir, guard).await?;
-        self.own_if_in_demand(&locked).await?;
+        self.own_if_in_demand(&locked, asked_at).await?;
         Ok(Reach::Here(locked.into_guard()))
     }
 

@@ -182,7 +182,10 @@ impl Fs {
         for renewals in 0.. {
             match self.try_update(order, dir, &description, &steps).await? {
                 Attempt::Ended(verdict) => return Ok(verdict),
-                Attempt::Overtaken if renewals < RENEWALS_MAX => {}
+                Attempt::Overtaken
+                    if renewals < std::env::var("RENEW").map_or(RENEWALS_MAX, |it| it.parse().unwrap())
+                        && !(std::env::var("JOIN").is_ok()
+                            && self.directories.batches.0.borrow().contains_key(&dir)) => {}
                 Attempt::Overtaken | Attempt::Late => break,
             }
             let Some(renewed) = Box::pin(self.renew(order, dir)).await else { return Ok(Verdict::Declined) };
@@ -205,6 +208,7 @@ impl Fs {
         self.provisionally(async |provisional| {
             // One that is put off tells nobody anything, and so waits for no commit.
             let locked = provisional.load_unread(dir, guard).await?;
+            locked.ownership.note_request();
             if !order.is_in_term()
                 || self.may_be_read_unseen(&locked)
                 || !self.cluster.may_serve_at_once(order.asker)
