@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use allmend_disk::Faults;
 use allmend_env::{now, sim, sleep};
 use allmend_fs::{FileId, Rename};
 use futures::future::join_all;
@@ -115,5 +116,29 @@ fn and_so_are_moves_that_it_makes_into_another_directory() {
         // Nor do those of one node, which all need the same other directory.
         assert!(waits.concat().iter().all(|wait| *wait < ROUND_TRIP * JOBS as u32 / 2), "{waits:?}");
         assert_no_jam(waits);
+    });
+}
+
+#[test]
+fn and_so_are_renames_onto_many_names_whose_files_must_be_read_from_a_slow_disk() {
+    on_volume_with_slots(1, 8, 1024 * MIB, async |rig| {
+        let (askers, dir) = polled_directory(rig).await;
+        rig.disk.set_faults(Faults { latency_us: ROUND_TRIP.as_micros() as u32, ..Faults::default() });
+        let work = |(index, asker): (usize, &Node)| {
+            asker.run(async move |fs| {
+                let job = async |job: usize| {
+                    let (part, name) =
+                        (format!("{index}.{job}"), (index * JOBS + job).to_string().into_bytes());
+                    let moved = put(fs, dir, &part, b"frame").await.unwrap();
+                    let (other, began) = (fs.find_target(dir, &name).await.unwrap(), now());
+                    let renamed = fs.rename(dir, part.as_bytes(), dir, &name, Rename::Replace).await.unwrap();
+                    assert_eq!((renamed.moved, renamed.other), (moved, other));
+                    began.elapsed()
+                };
+                join_all((0..JOBS).map(job)).await
+            })
+        };
+        assert_no_jam(join_all(askers.iter().enumerate().map(work)).await);
+        assert!(sim::reached_counts()["a call was forwarded"] >= (ASKERS * JOBS) as u64);
     });
 }

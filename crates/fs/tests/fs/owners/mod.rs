@@ -15,6 +15,7 @@ mod races;
 mod resumed;
 mod ring;
 mod steps;
+mod terms;
 mod trace;
 
 use allmend_fs::{FileId, Fs, Rename};
