@@ -4,6 +4,8 @@
 //! order. So the files are guessed, from the lookups with which the kernel precedes every change,
 //! and the guess is checked once everything is locked. The same goes for what lies above a directory
 //! that is to get another parent (`lineage`).
+//!
+//! **A call that has lost its directory follows it to the new owner.** If it took it back, that owner's calls would do the same.
 
 use std::time::Duration;
 

@@ -22,10 +22,17 @@ use crate::{Error, Fs, Interrupt, Result, interrupt};
 
 /// Each directory's next batch. It is listed until it has its lock.
 #[derive(Default)]
-pub struct Batches(pub(super) RefCell<BTreeMap<FileId, Batch>>);
+pub struct Batches(RefCell<BTreeMap<FileId, Batch>>);
+
+impl Batches {
+    /// Whether a batch is waiting for the lock of `dir`.
+    pub(super) fn is_due(&self, dir: FileId) -> bool {
+        self.0.borrow().contains_key(&dir)
+    }
+}
 
 #[derive(Default)]
-pub(super) struct Batch {
+struct Batch {
     updates: Vec<Member>,
     convoys: Vec<Convoy>,
 }

@@ -13,9 +13,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 /// The longest that readers are kept waiting.
-static HUSH_MAX: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-    Duration::from_millis(std::env::var("HUSH").map_or(20, |it| it.parse().unwrap()))
-});
+const HUSH_MAX: Duration = Duration::from_millis(20);
 
 /// The directories whose readers are to wait.
 #[derive(Default)]
@@ -35,7 +33,7 @@ struct Hush {
 
 impl Hush {
     fn end(&self) -> Instant {
-        if self.awaited > 0 { self.began + *HUSH_MAX } else { self.until.min(self.began + *HUSH_MAX) }
+        if self.awaited > 0 { self.began + HUSH_MAX } else { self.until.min(self.began + HUSH_MAX) }
     }
 }
 

@@ -13,8 +13,9 @@
 //!
 //! A change is made where its files' locks are. Either way it is one request, and one commit of the owner's decides it.
 //!
-//! - `asker`, `update`, `batch`, `prepared`: the files stay with the node that asks.
+//! - `asker`, `update`, `prepared`: the files stay with the node that asks.
 //! - `forward`, `convoy`, `credentials`, `receipt`: the owner takes the files, and runs the whole call.
+//! - `batch`: requests of both kinds share their round trip under the directory's lock.
 //! - `pending_request`, `reading`, `hush`: neither request takes effect after its call has failed.
 //! - `sent`: what became of an update whose asker has ended.
 

@@ -1,8 +1,10 @@
 //! When a node becomes a directory's owner, and when it stops.
 //!
 //! An owner stays until the directory is idle, or until its load would be better served otherwise: by the one node
-//! that makes all the changes, by a copy for each reader, or by a node that has no other busy directory. Nothing here bears on
-//! what a call answers. Any node may own any directory whose lock it has, and stop at any moment.
+//! that makes all the changes, by a copy for each reader, or by a node that has no other busy directory. A burst is no
+//! such load: it must last for longer than the lock would take to go and to come back.
+//!
+//! Nothing here bears on what a call answers. Any node may own any directory whose lock it has, and stop at any moment.
 
 use std::cell::Cell;
 use std::rc::{Rc, Weak};
@@ -64,13 +66,6 @@ impl Shared {
 }
 
 impl Exclusive {
-    /// Counts the change that `asker` has just had made. If nobody else makes any, it may have the directory.
-    pub(super) fn note_served(&self, asker: NodeId) {
-        if self.ownership.is_monopolised_by(asker, self.block().version()) {
-            self.disown();
-        }
-    }
-
     /// Whether to own this directory, whose lock has just been fetched in order to change it.
     ///
     /// Others may be queued for it. Or its last change is recent, also for its age: a tree that one node has built
@@ -106,6 +101,15 @@ impl Fs {
         }
         dir.guard().set_sticky(true);
         Ok(())
+    }
+
+    /// Counts the change of `dir` that `asker` has just had made. If nobody else makes any or waits to, it may have the directory.
+    pub(super) fn note_served(&self, dir: &Exclusive, asker: NodeId) {
+        if dir.ownership.is_monopolised_by(asker, dir.block().version())
+            && self.directories.pending_requests.are_all_from(asker)
+        {
+            dir.disown();
+        }
     }
 
     /// How long the disk has taken for a small write.

@@ -8,7 +8,7 @@
 //! From that moment nobody is shown the old state, so the change counts as made then, however long its commit takes.
 //! An owner that dies leaves it behind its locks, until its journal has been replayed. It has two ways to know:
 //!
-//! - It asks for a *confirmation*. That keeps the directory locked for a round trip, which all who are waiting share (`batch`, `convoy`).
+//! - It asks for a *confirmation*. That keeps the directory locked for a round trip, which all who are waiting share (`batch`).
 //! - An update brings a [`Reading`] of the owner's own clock, and is good for [`TERM`] from then. The asker keeps
 //!   its caller for as long, unless the owner agrees to a *withdrawal* sooner.
 //!
@@ -100,6 +100,13 @@ pub struct PendingRequests {
     /// Those that others are making for it.
     sent: RefCell<BTreeMap<PendingRequest, Interrupt>>,
     readings: Readings,
+}
+
+impl PendingRequests {
+    /// Whether no other node than `asker` is waiting for a change here.
+    pub(super) fn are_all_from(&self, asker: NodeId) -> bool {
+        self.served.borrow().keys().all(|(node, _)| *node == asker)
+    }
 }
 
 impl Fs {

@@ -182,10 +182,8 @@ impl Fs {
         for renewals in 0.. {
             match self.try_update(order, dir, &description, &steps).await? {
                 Attempt::Ended(verdict) => return Ok(verdict),
-                Attempt::Overtaken
-                    if renewals < std::env::var("RENEW").map_or(RENEWALS_MAX, |it| it.parse().unwrap())
-                        && !(std::env::var("JOIN").is_ok()
-                            && self.directories.batches.0.borrow().contains_key(&dir)) => {}
+                // A batch that is due confirms it once and for all, and keeps the directory no longer for that.
+                Attempt::Overtaken if renewals < RENEWALS_MAX && !self.directories.batches.is_due(dir) => {}
                 Attempt::Overtaken | Attempt::Late => break,
             }
             let Some(renewed) = Box::pin(self.renew(order, dir)).await else { return Ok(Verdict::Declined) };
@@ -296,7 +294,7 @@ impl Fs {
         }
         let lsn = self.commit(edits).await?;
         inodes.iter().for_each(|inode| inode.rests_on.set(lsn));
-        inodes[0].note_served(order.asker);
+        self.note_served(inodes[0], order.asker);
         self.counters.changes_served.update(|count| count + 1);
         Ok(true)
     }

@@ -15,7 +15,7 @@ const JOBS: usize = 32;
 const ROUND_TRIP: Duration = Duration::from_millis(24);
 
 /// A directory whose owner keeps changing it and polling its times, and nodes that are far from that owner.
-async fn polled_directory(rig: &Rig) -> (Vec<Node>, FileId) {
+async fn polled_directory(rig: &Rig) -> (Vec<Node>, Node, FileId) {
     let mut askers = Vec::new();
     for _ in 0..ASKERS {
         askers.push(rig.mount().await);
@@ -40,7 +40,7 @@ async fn polled_directory(rig: &Rig) -> (Vec<Node>, FileId) {
             sleep(Duration::from_millis(2)).await;
         }
     });
-    (askers, dir)
+    (askers, owner, dir)
 }
 
 /// One after another, the last would wait for a round trip of each.
@@ -53,7 +53,7 @@ fn assert_no_jam(waits: Vec<Vec<Duration>>) {
 #[test]
 fn creates_that_pollers_keep_overtaking_are_confirmed_together() {
     on_volume_with_slots(1, 8, 1024 * MIB, async |rig| {
-        let (askers, dir) = polled_directory(rig).await;
+        let (askers, _, dir) = polled_directory(rig).await;
         let work = |(index, asker): (usize, &Node)| {
             asker.run(async move |fs| {
                 let job = async |job| {
@@ -75,7 +75,7 @@ fn creates_that_pollers_keep_overtaking_are_confirmed_together() {
 #[test]
 fn so_are_removals_that_the_owner_makes() {
     on_volume_with_slots(1, 8, 1024 * MIB, async |rig| {
-        let (askers, dir) = polled_directory(rig).await;
+        let (askers, _, dir) = polled_directory(rig).await;
         let work = |(index, asker): (usize, &Node)| {
             asker.run(async move |fs| {
                 let job = async |job: usize| {
@@ -98,7 +98,7 @@ fn so_are_removals_that_the_owner_makes() {
 #[test]
 fn and_so_are_moves_that_it_makes_into_another_directory() {
     on_volume_with_slots(1, 8, 1024 * MIB, async |rig| {
-        let (askers, dir) = polled_directory(rig).await;
+        let (askers, _, dir) = polled_directory(rig).await;
         let work = |(index, asker): (usize, &Node)| {
             asker.run(async move |fs| {
                 let own = mkdir(fs, fs.root(), &index.to_string()).await;
@@ -119,26 +119,58 @@ fn and_so_are_moves_that_it_makes_into_another_directory() {
     });
 }
 
+/// Has each job rename a new file onto one that the owner has. Once all have begun, `meanwhile` gets the owner and
+/// another node. Returns their waits.
+async fn replace_on_a_slow_disk(rig: &Rig, meanwhile: impl AsyncFnOnce(&Node, &Node)) -> Vec<Vec<Duration>> {
+    let (askers, owner, dir) = polled_directory(rig).await;
+    rig.disk.set_faults(Faults { latency_us: ROUND_TRIP.as_micros() as u32, ..Faults::default() });
+    let work = |(index, asker): (usize, &Node)| {
+        asker.run(async move |fs| {
+            let job = async |job: usize| {
+                let (part, name) = (format!("{index}.{job}"), (index * JOBS + job).to_string());
+                let moved = put(fs, dir, &part, b"frame").await.unwrap();
+                let (other, began) = (fs.find_target(dir, name.as_bytes()).await.unwrap(), now());
+                let renamed = fs.rename(dir, part.as_bytes(), dir, name.as_bytes(), Rename::Replace).await;
+                let (renamed, waited) = (renamed.unwrap(), began.elapsed());
+                assert_eq!((renamed.moved, renamed.other), (moved, other));
+                assert_eq!([find(fs, dir, &part).await, find(fs, dir, &name).await], [None, Some(moved)]);
+                waited
+            };
+            join_all((0..JOBS).map(job)).await
+        })
+    };
+    let waits = join_all(askers.iter().enumerate().map(work));
+    while sim::reached_counts().get("a call was forwarded") < Some(&((ASKERS * JOBS) as u64)) {
+        sleep(Duration::from_millis(1)).await;
+    }
+    meanwhile(&owner, &askers[0]).await;
+    waits.await
+}
+
 #[test]
 fn and_so_are_renames_onto_many_names_whose_files_must_be_read_from_a_slow_disk() {
     on_volume_with_slots(1, 8, 1024 * MIB, async |rig| {
-        let (askers, dir) = polled_directory(rig).await;
-        rig.disk.set_faults(Faults { latency_us: ROUND_TRIP.as_micros() as u32, ..Faults::default() });
-        let work = |(index, asker): (usize, &Node)| {
-            asker.run(async move |fs| {
-                let job = async |job: usize| {
-                    let (part, name) =
-                        (format!("{index}.{job}"), (index * JOBS + job).to_string().into_bytes());
-                    let moved = put(fs, dir, &part, b"frame").await.unwrap();
-                    let (other, began) = (fs.find_target(dir, &name).await.unwrap(), now());
-                    let renamed = fs.rename(dir, part.as_bytes(), dir, &name, Rename::Replace).await.unwrap();
-                    assert_eq!((renamed.moved, renamed.other), (moved, other));
-                    began.elapsed()
-                };
-                join_all((0..JOBS).map(job)).await
-            })
-        };
-        assert_no_jam(join_all(askers.iter().enumerate().map(work)).await);
-        assert!(sim::reached_counts()["a call was forwarded"] >= (ASKERS * JOBS) as u64);
+        assert_no_jam(replace_on_a_slow_disk(rig, async |_, _| {}).await);
     });
+}
+
+#[test]
+fn each_of_those_is_made_once_and_soon_if_the_owner_dies_among_them() {
+    for moments in 0..12 {
+        on_volume_with_slots(moments.into(), 8, 1024 * MIB, async |rig| {
+            let mut outage = Duration::ZERO;
+            let die = async |owner: &Node, witness: &Node| {
+                sleep(ROUND_TRIP * moments).await;
+                let (dead, died_at) = (owner.fs().cluster().me(), now());
+                rig.kill(owner);
+                while witness.run(async move |fs| fs.cluster().view().standing(dead).is_some()).await {
+                    sleep(ROUND_TRIP).await;
+                }
+                outage = died_at.elapsed();
+            };
+            let mut waits = replace_on_a_slow_disk(rig, die).await;
+            waits.iter_mut().flatten().for_each(|wait| *wait = wait.saturating_sub(outage));
+            assert_no_jam(waits);
+        });
+    }
 }

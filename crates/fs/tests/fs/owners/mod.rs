@@ -16,7 +16,6 @@ mod resumed;
 mod ring;
 mod steps;
 mod terms;
-mod trace;
 
 use allmend_fs::{FileId, Fs, Rename};
 
