@@ -65,6 +65,13 @@ impl Ownership {
         }
     }
 
+    /// Renews the estimate of how long the lock takes to leave and to come back.
+    pub fn set_round_trip(&self, round_trip: Duration) {
+        if let Some(term) = &mut *self.term.borrow_mut() {
+            term.round_trip = round_trip;
+        }
+    }
+
     /// Reads the log of changes, if one is being kept.
     pub fn log<T>(&self, read: impl FnOnce(&ChangeLog) -> T) -> Option<T> {
         self.term.borrow().as_ref().map(|term| read(&term.log))

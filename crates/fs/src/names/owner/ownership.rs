@@ -112,6 +112,13 @@ impl Fs {
         }
     }
 
+    /// Notes how long an update of `dir` has just taken here. A write of a handoff would now take about as long.
+    pub(super) fn note_pace(&self, dir: FileId, took: Duration) {
+        if let Some(dir) = self.inodes.borrow().get(&dir) {
+            dir.ownership.set_round_trip((took * HANDOFF_WRITES).min(LULL));
+        }
+    }
+
     /// How long the disk has taken for a small write.
     fn mean_write(&self) -> Duration {
         let writes = self.disk.raw().stats().write_latency;

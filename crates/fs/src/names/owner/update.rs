@@ -158,12 +158,15 @@ impl Fs {
         };
         let mut order = Order::new(asker, PendingRequest::Update(file), reading);
         order.receipt = receipt;
-        let serve = Box::pin(self.serve_update(order, dir, description, steps));
+        let (came_at, serve) = (env::now(), Box::pin(self.serve_update(order, dir, description, steps)));
         let verdict = match self.run_pending_request(asker, order.pending_request, serve).await {
             // The change may yet be replayed, so this node, which is stopping, must not deny it.
             Err(Error::Stopped) => self.fall_silent().await,
             verdict => verdict.unwrap_or(Verdict::Declined),
         };
+        if verdict == Verdict::Done {
+            self.note_pace(dir, came_at.elapsed());
+        }
         failpoint("fs.update.owner_before_answer").await;
         (verdict, Reading::now())
     }
