@@ -50,7 +50,7 @@ Such a call now fetches its file again, and joins the next convoy.
 ## Test
 
 `fs/tests/fs/owners/jams.rs` has 192 jobs, with round trips of 24 ms. Without the fix the longest create waited for 4.8 s and the longest removal for 4.7 s. The limit is 1.15 s, and a create now takes at most 0.17 s.
-The runs on 16 machines were not repeated, so the second jam's cause is still only inferred.
+The runs on 16 machines were not repeated, so the second jam's cause is still only inferred. [A third](a-hot-directory-waited-for-its-owners-disk.md) was found later.
 
 ## Moves
 
