@@ -5,6 +5,11 @@
 //! it has read them since it last logged in, was registered, or stood still. That is *vetting* it.
 //!
 //! A witness can also show that the disk has been put back to a snapshot. The node then fences itself in the same way.
+//!
+//! A machine may be so slow that each pause comes before the vetting for the last has been of any use. Such a path is *outrun*.
+//! It carries only what keeps its node from being taken for dead, and can do no harm if the node is fenced: urgent reads and
+//! flushes, and the swap of its heartbeat, which lands on nothing but the one before. **That swap has succeeded only when the
+//! witnesses have been read after it,** so a fenced node gets no lease by it.
 
 use std::cell::Cell;
 use std::rc::{Rc, Weak};
@@ -16,7 +21,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 
 use crate::path::Path;
-use crate::queue::{Lane, Request};
+use crate::queue::{Command, Effect, Lane, Request};
 use crate::registrar::Standing;
 use crate::session::Session;
 use crate::wire::scsi::{Cdb, op};
@@ -44,17 +49,36 @@ pub(crate) struct Vetting {
     needed: Cell<u64>,
     /// That count when the last reading that passed it began.
     passed: Cell<u64>,
+    /// That count when the need was last anything but a pause that followed on another.
+    needed_in_full: Cell<u64>,
 }
 
 impl Vetting {
     pub fn has_passed(&self) -> bool {
         self.passed.get() == self.needed.get()
     }
+
+    pub fn is_outrun(&self) -> bool {
+        (self.needed_in_full.get()..self.needed.get()).contains(&self.passed.get())
+    }
+}
+
+/// The swap of a heartbeat that is under way. A node makes one at a time.
+#[derive(Default)]
+pub(crate) struct HeartbeatSwap {
+    offset: Cell<Option<u64>>,
+    went_unvetted: Cell<bool>,
 }
 
 impl Session {
     /// Keeps `path` from being a carrier, from the next [`Self::update`] on, until it has been vetted anew.
     pub fn require_vetting(&self, path: &Path) {
+        self.require_vetting_again(path);
+        path.vetting.needed_in_full.set(path.vetting.needed.get());
+    }
+
+    /// The same, for a pause that has come before the path carried anything after the last.
+    pub fn require_vetting_again(&self, path: &Path) {
         if !self.witnesses().is_empty() {
             path.vetting.needed.update(|needed| needed + 1);
         }
@@ -62,6 +86,50 @@ impl Session {
 
     pub fn is_vetted(&self, path: &Path) -> bool {
         path.vetting.has_passed() || self.witnesses().is_empty()
+    }
+
+    /// Whether an outrun path may carry `command`.
+    pub fn may_go_unvetted(&self, command: &Command) -> bool {
+        let Some(cdb) = command.request.cdb.filter(|_| command.lane == Lane::Urgent) else { return false };
+        match cdb.op() {
+            op::COMPARE_AND_WRITE
+                if self.heartbeat.offset.get() == Some(cdb.field(2, 8) * SECTOR_BYTES as u64) =>
+            {
+                self.heartbeat.went_unvetted.set(true);
+                true
+            }
+            op => op == op::READ_16 || command.request.effect() == Effect::Flushes,
+        }
+    }
+
+    /// Gives what the `swap` at `offset` gives, unless it was a heartbeat that went unvetted, and this node is fenced.
+    pub async fn vet_after<T>(
+        self: &Rc<Self>,
+        offset: u64,
+        swap: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let is_there = |it: Rc<Witness>| it.offset.get() == offset && it.durable.get() > 0;
+        // On LIO a swap is not atomic, and could land on the heartbeat of the slot's next tenant.
+        if self.has_turns() || !self.witnesses.borrow().iter().filter_map(Heeded::upgrade).any(is_there) {
+            return swap.await;
+        }
+        self.heartbeat.offset.set(Some(offset));
+        let outcome = swap.await;
+        self.heartbeat.offset.take();
+        if self.heartbeat.went_unvetted.take() {
+            reached("a heartbeat was vetted after it had landed");
+            while self.until(|| self.has_given_up() || self.urgent_path().is_some()).await
+                && let Some(path) = self.urgent_path().filter(|_| !self.has_given_up())
+                && Box::pin(self.vet(&path)).await.is_err()
+            {
+                sleep(RETRY_PAUSE).await;
+            }
+            self.update();
+            if self.has_given_up() {
+                return Err(if self.closed.get() { Error::Closed } else { Error::Fenced });
+            }
+        }
+        outcome
     }
 
     pub fn heed(&self, witness: &Rc<Witness>, place: Option<Elsewhere>) {
