@@ -1,8 +1,10 @@
 //! When a node becomes a directory's owner, and when it stops.
 //!
 //! An owner stays until the directory is idle, or until its load would be better served otherwise: by the one node
-//! that makes all the changes, by a copy for each reader, or by a node that has no other busy directory. Nothing here bears on
-//! what a call answers. Any node may own any directory whose lock it has, and stop at any moment.
+//! that makes all the changes, by a copy for each reader, or by a node that has no other busy directory. A burst is no
+//! such load: it must last for longer than the lock would take to go and to come back.
+//!
+//! Nothing here bears on what a call answers. Any node may own any directory whose lock it has, and stop at any moment.
 
 use std::cell::Cell;
 use std::rc::{Rc, Weak};
@@ -10,9 +12,11 @@ use std::time::Duration;
 
 use allmend_env::{self as env, Instant};
 use allmend_format::inode::Flag;
+use allmend_format::item::{CONTENT, RECEIPTS};
 use allmend_format::{FileId, NodeId};
 use allmend_locks::Mode;
 
+use crate::inode::tree::Tree;
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Inode, Shared, age};
 use crate::space::Reservation;
@@ -23,6 +27,9 @@ pub(super) const LULL: Duration = Duration::from_millis(1500);
 
 /// A change this soon after another node's shows demand, even in a directory that is new.
 const AT_ONCE: Duration = Duration::from_millis(20);
+
+/// The disk writes in a row that it takes to give a lock up.
+const HANDOFF_WRITES: u32 = 3;
 
 /// A directory is *busy* with so many changes between two of those looks. They take about a twentieth of the owner's thread.
 const BUSY_CHANGES: u64 = 200;
@@ -59,13 +66,6 @@ impl Shared {
 }
 
 impl Exclusive {
-    /// Counts the change that `asker` has just had made. If nobody else makes any, it may have the directory.
-    pub(super) fn note_served(&self, asker: NodeId) {
-        if self.ownership.is_monopolised_by(asker, self.block().version()) {
-            self.disown();
-        }
-    }
-
     /// Whether to own this directory, whose lock has just been fetched in order to change it.
     ///
     /// Others may be queued for it. Or its last change is recent, also for its age: a tree that one node has built
@@ -77,8 +77,8 @@ impl Exclusive {
 }
 
 impl Fs {
-    /// Makes this node the owner of `dir` if that is in demand.
-    pub(crate) async fn own_if_in_demand(&self, dir: &Exclusive) -> Result<()> {
+    /// Makes this node the owner of `dir` if that is in demand. Its lock was `asked_at` that time.
+    pub(crate) async fn own_if_in_demand(&self, dir: &Exclusive, asked_at: Instant) -> Result<()> {
         if !dir.is_in_demand() || dir.expect_directory().is_err() || dir.is_prepared() {
             return Ok(());
         }
@@ -88,15 +88,41 @@ impl Fs {
             edit.fields().set(Flag::Described, true);
             self.commit([edit]).await?;
         }
+        // Or each leaf would keep every node waiting when it is first needed. A failure is left for whoever needs that.
+        let tree = Tree::of(self, dir);
+        _ = tokio::join!(tree.read_ahead(*CONTENT.start()), tree.read_ahead(*RECEIPTS.start()));
         env::reached("a directory got an owner");
         self.counters.ownerships.update(|count| count + 1);
         // Other nodes may have read it until now.
         self.directories.shown.note_all(dir.id);
-        if dir.ownership.begin_term(dir.block().version(), dir.last_change.get()) {
+        let round_trip = (asked_at.elapsed() + self.mean_write() * HANDOFF_WRITES).min(LULL);
+        if dir.ownership.begin_term(dir.block().version(), dir.last_change.get(), round_trip) {
             env::spawn(own_until_idle(self.this.clone(), Rc::downgrade(&dir.inode)));
         }
         dir.guard().set_sticky(true);
         Ok(())
+    }
+
+    /// Counts the change of `dir` that `asker` has just had made. If nobody else makes any or waits to, it may have the directory.
+    pub(super) fn note_served(&self, dir: &Exclusive, asker: NodeId) {
+        if dir.ownership.is_monopolised_by(asker, dir.block().version())
+            && self.directories.pending_requests.are_all_from(asker)
+        {
+            dir.disown();
+        }
+    }
+
+    /// Notes how long an update of `dir` has just taken here. A write of a handoff would now take about as long.
+    pub(super) fn note_pace(&self, dir: FileId, took: Duration) {
+        if let Some(dir) = self.inodes.borrow().get(&dir) {
+            dir.ownership.set_round_trip((took * HANDOFF_WRITES).min(LULL));
+        }
+    }
+
+    /// How long the disk has taken for a small write.
+    fn mean_write(&self) -> Duration {
+        let writes = self.disk.raw().stats().write_latency;
+        Duration::from_secs_f64(writes.seconds / writes.count.max(1) as f64)
     }
 
     /// Has this node's kernel forget `file`, which is about to be changed for another node. A directory is then

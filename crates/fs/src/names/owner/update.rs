@@ -160,12 +160,15 @@ impl Fs {
         };
         let mut order = Order::new(asker, PendingRequest::Update(file), reading);
         order.receipt = receipt;
-        let serve = Box::pin(self.serve_update(order, dir, description, steps));
+        let (came_at, serve) = (env::now(), Box::pin(self.serve_update(order, dir, description, steps)));
         let verdict = match self.run_pending_request(asker, order.pending_request, serve).await {
             // The change may yet be replayed, so this node, which is stopping, must not deny it.
             Err(Error::Stopped) => self.fall_silent().await,
             verdict => verdict.unwrap_or(Verdict::Declined),
         };
+        if verdict == Verdict::Done {
+            self.note_pace(dir, came_at.elapsed());
+        }
         failpoint("fs.update.owner_before_answer").await;
         (verdict, Reading::now())
     }
@@ -184,7 +187,8 @@ impl Fs {
         for renewals in 0.. {
             match self.try_update(order, dir, &description, &steps).await? {
                 Attempt::Ended(verdict) => return Ok(verdict),
-                Attempt::Overtaken if renewals < RENEWALS_MAX => {}
+                // A batch that is due confirms it once and for all, and keeps the directory no longer for that.
+                Attempt::Overtaken if renewals < RENEWALS_MAX && !self.directories.batches.is_due(dir) => {}
                 Attempt::Overtaken | Attempt::Late => break,
             }
             let Some(renewed) = Box::pin(self.renew(order, dir)).await else { return Ok(Verdict::Declined) };
@@ -207,6 +211,7 @@ impl Fs {
         self.provisionally(async |provisional| {
             // One that is put off tells nobody anything, and so waits for no commit.
             let locked = provisional.load_unread(dir, guard).await?;
+            locked.ownership.note_request();
             if !order.is_in_term()
                 || self.may_be_read_unseen(&locked)
                 || !self.cluster.may_serve_at_once(order.asker)
@@ -294,7 +299,7 @@ impl Fs {
         }
         let lsn = self.commit(edits).await?;
         inodes.iter().for_each(|inode| inode.rests_on.set(lsn));
-        inodes[0].note_served(order.asker);
+        self.note_served(inodes[0], order.asker);
         self.counters.changes_served.update(|count| count + 1);
         Ok(true)
     }
