@@ -429,7 +429,8 @@ async fn answer_requests(adapter: Rc<Adapter>, device: Rc<Device>) {
         let request = {
             let mut next = pin!(device.receive());
             match futures::poll!(&mut next) {
-                std::task::Poll::Ready(request) => request,
+                std::task::Poll::Ready(request) => Some(request),
+                std::task::Poll::Pending if adapter.start_next() => None,
                 std::task::Poll::Pending => {
                     let idle_since = now();
                     let stay_awake = async {
@@ -445,12 +446,14 @@ async fn answer_requests(adapter: Rc<Adapter>, device: Rc<Device>) {
                     };
                     polling.waited(idle_since.elapsed(), device.has_one_caller());
                     turn_end = now() + TURN;
-                    request
+                    Some(request)
                 }
             }
         };
-        let Some(request) = request.expect("a mounted device can be read") else { break };
-        adapter.accept(request);
+        if let Some(request) = request {
+            let Some(request) = request.expect("a mounted device can be read") else { break };
+            adapter.accept(request);
+        }
         adapter.catch_up(|| device.try_receive()).await;
         if now() > turn_end {
             yield_now().await;
@@ -458,6 +461,7 @@ async fn answer_requests(adapter: Rc<Adapter>, device: Rc<Device>) {
         }
     }
     adapter.unmounted();
+    while adapter.start_next() {}
 }
 
 /// Some kernels tell a mount on a block device of `sync`, without a flag that says so.

@@ -19,7 +19,7 @@ pub const TURN: Duration = Duration::from_micros(200);
 const PATIENT_TURNS: usize = 8;
 
 /// The queue can also become empty unread, if its callers are killed or the connection ends.
-const LOOK_AGAIN: Duration = Duration::from_millis(10);
+pub const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct Backlog {

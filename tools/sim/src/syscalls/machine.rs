@@ -233,6 +233,7 @@ async fn serve(device: Device, adapter: Rc<Adapter>) {
         }
         device.try_read().into_iter().for_each(|request| adapter.accept(request.into()));
         adapter.catch_up(|| device.try_read().map(Into::into)).await;
+        while !device.has_request() && adapter.start_next() {}
     }
     std::future::pending().await
 }

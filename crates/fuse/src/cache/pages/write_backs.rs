@@ -106,7 +106,7 @@ impl Cache {
     async fn finish_sent_write_backs(&self, pages: &Pages) {
         loop {
             let done = self.write_backs.done.get();
-            self.hear_backlog().await;
+            self.hear_background().await;
             // Half, since read-aheads count toward the kernel's limit too.
             let may_be_more = self.write_backs.arrived.get() - done > self.kernel.background_max() / 2;
             pages.until(|| pages.write_backs.get() == 0).await;

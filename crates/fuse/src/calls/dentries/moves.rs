@@ -305,7 +305,7 @@ impl Adapter {
     /// Has the dentry of `inode` put back if it is in use. A walk of our own does not wait for that, but the move
     /// that it follows does.
     pub(in crate::calls) async fn put_back(&self, inode: Rc<Inode>, thread: u32, is_ours: bool) {
-        self.cache.hear_backlog().await;
+        self.cache.hear_background().await;
         if !inode.is_forgotten() {
             let following = self.follow(&inode, Cause::Dropped);
             if is_ours {

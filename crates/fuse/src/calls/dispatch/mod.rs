@@ -1,5 +1,6 @@
 //! What every request passes, whatever it asks: its sender, its signals, its retries and the counters.
 
+pub mod behind;
 pub mod busiest;
 pub mod caller;
 pub mod in_a_row;

@@ -105,7 +105,7 @@ impl Adapter {
     async fn with_id(&self, id: NodeId, thread: u32) -> Result<(Rc<Inode>, Attr), Errno> {
         loop {
             // The `FORGET` of its last inode may still be in the queue.
-            self.cache.hear_backlog().await;
+            self.cache.hear_background().await;
             let guess = self.file_of(id).or_else(|| self.exports.0.borrow().get(&id).copied());
             let attr = self.fs.find_by_node_id(id.0, guess).await.map_err(in_directory)?;
             let is_gone = self.is_deleted(&attr) && !self.served_listings.has_shown(thread, attr.file);
@@ -190,7 +190,7 @@ impl Adapter {
             return Ok(());
         }
         // A last close does not wait for its `RELEASE`.
-        self.cache.hear_backlog().await;
+        self.cache.hear_background().await;
         let attr = self.fs.getattr(file).await.map_err(errno)?;
         if self.is_deleted(&attr) { Err(Errno::STALE) } else { Ok(()) }
     }
