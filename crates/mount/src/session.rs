@@ -460,8 +460,8 @@ async fn answer_requests(adapter: Rc<Adapter>, device: Rc<Device>) {
             turn_end = now() + TURN;
         }
     }
-    adapter.unmounted();
     while adapter.start_next() {}
+    adapter.unmounted();
 }
 
 /// Some kernels tell a mount on a block device of `sync`, without a flag that says so.

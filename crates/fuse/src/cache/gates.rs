@@ -54,9 +54,16 @@ pub struct Gate {
     /// Whether the node's own `stat` has been answered for that.
     is_restored: Cell<bool>,
     is_posted: Cell<bool>,
+    /// When a call on this node last changed the names in it.
+    changed_at: Cell<Option<Instant>>,
 }
 
 impl Gate {
+    /// Whether programs here are likely to change the names in it.
+    pub fn is_being_changed(&self) -> bool {
+        self.changed_at.get().is_some_and(|at| at.elapsed() < QUIET_AGAIN)
+    }
+
     pub fn is_ending(&self) -> bool {
         self.ending.try_lock().is_err()
     }
@@ -169,6 +176,7 @@ impl Cache {
     /// For a call that has changed the names in `dir`, and whose reply the kernel will get. That marks the times invalid by
     /// itself (`fuse_dir_changed`), and from Linux 7.3 leaves the gate open. Only a reply that is on its way could undo it.
     pub async fn expire_times(&self, dir: &Inode) {
+        dir.gate().changed_at.set(Some(now()));
         if dir.file.has_aliases() || dir.gate().is_long.get() || !dir.gate().grants.are_in() {
             self.expire_attributes(&dir.file).await;
         }
