@@ -425,12 +425,21 @@ async fn answer_requests(adapter: Rc<Adapter>, device: Rc<Device>) {
         device.allow_threads(adapter.offers());
     }
     let (mut turn_end, mut polling) = (now() + TURN, Polling::new());
+    let (mut begun, batch) = (0, std::env::var("BATCH").map_or(8, |it| it.parse().unwrap()));
     loop {
         let request = {
             let mut next = pin!(device.receive());
             match futures::poll!(&mut next) {
                 std::task::Poll::Ready(request) => Some(request),
-                std::task::Poll::Pending if adapter.start_next() => None,
+                std::task::Poll::Pending if begun >= batch => {
+                    begun = 0;
+                    tokio::select! {
+                        biased;
+                        request = next => Some(request),
+                        () = allmend_env::sleep_until_exactly(now() + Duration::from_micros(100)) => None,
+                    }
+                }
+                std::task::Poll::Pending if adapter.start_next() => { begun += 1; None }
                 std::task::Poll::Pending => {
                     let idle_since = now();
                     let stay_awake = async {
@@ -453,6 +462,7 @@ async fn answer_requests(adapter: Rc<Adapter>, device: Rc<Device>) {
         if let Some(request) = request {
             let Some(request) = request.expect("a mounted device can be read") else { break };
             adapter.accept(request);
+            begun = 0;
         }
         adapter.catch_up(|| device.try_receive()).await;
         if now() > turn_end {

@@ -20,6 +20,7 @@ use rustc_hash::FxHashMap;
 const BEHIND_AFTER: u32 = 32;
 
 static SLICE: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| knob("SLICE", 32));
+static MS: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| knob("MS", 50));
 static OFF: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| knob("OFF", 0));
 static SHARE: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| knob("SHARE", 256));
 pub fn knob(name: &str, default: u32) -> u32 {
@@ -34,7 +35,7 @@ pub struct Slices<T>(RefCell<State<T>>);
 struct State<T> {
     waiting: VecDeque<Waiting<T>>,
     /// What is left of each thread's slice.
-    left: FxHashMap<u32, u32>,
+    left: FxHashMap<u32, (u32, allmend_env::Instant)>,
     read_in_a_row: u32,
     passed_over: u32,
     /// How many requests have ever waited.
@@ -59,7 +60,11 @@ impl<T> Slices<T> {
     pub fn add(&self, thread: u32, request: T, may_wait: impl FnOnce(&T) -> bool) -> Option<T> {
         let state = &mut *self.0.borrow_mut();
         state.read_in_a_row = state.read_in_a_row.saturating_add(1);
-        if state.read_in_a_row <= BEHIND_AFTER || *OFF == 1 || !may_wait(&request) || state.spend(thread) {
+        thread_local!(static LAST: RefCell<FxHashMap<u32, allmend_env::Instant>> = RefCell::default());
+        let gap = LAST.with_borrow_mut(|it| it.insert(thread, allmend_env::now())).map_or(99999, |it| it.elapsed().as_millis());
+        allmend_env::trial::tally(if state.read_in_a_row <= BEHIND_AFTER { "gap-easy" } else if state.left.get(&thread).is_some_and(|it| it.0 > 0 && allmend_env::now() < it.1) { "gap-slice" } else { "gap-out" },
+           match gap { 0..2 => "0", 2..10 => "2", 10..40 => "10", 40..200 => "40", _ => "200" });
+        if state.read_in_a_row <= BEHIND_AFTER || *OFF == 1 || state.spend(thread) || !may_wait(&request) {
             state.passed_over += u32::from(!state.waiting.is_empty());
             return Some(request);
         }
@@ -80,7 +85,7 @@ impl<T> Slices<T> {
     /// Rule 3.
     pub fn take_overdue(&self) -> Option<T> {
         let state = &mut *self.0.borrow_mut();
-        (state.passed_over >= *SHARE).then(|| state.begin(0))?
+        (state.passed_over >= *SHARE).then(|| {allmend_env::trial::tally("admit", "overdue"); state.begin(0)})?
     }
 
     /// Takes a request out of its turn.
@@ -106,7 +111,7 @@ impl<T> Slices<T> {
 impl<T> State<T> {
     /// False if nothing is left of the slice of `thread`.
     fn spend(&mut self, thread: u32) -> bool {
-        self.left.get_mut(&thread).filter(|left| **left > 0).map(|left| *left -= 1).is_some()
+        self.left.get_mut(&thread).filter(|left| left.0 > 0 && allmend_env::now() < left.1).map(|left| left.0 -= 1).is_some()
     }
 
     /// Begins a slice with the request at `place` in the queue.
@@ -115,7 +120,7 @@ impl<T> State<T> {
         if self.left.len() >= SLICES_MAX {
             self.left.clear();
         }
-        self.left.insert(thread, *SLICE);
+        self.left.insert(thread, (*SLICE, allmend_env::now() + std::time::Duration::from_millis(*MS as u64)));
         self.passed_over = 0;
         Some(request)
     }
