@@ -129,11 +129,6 @@ impl Attributes {
         new != old
     }
 
-    /// Whether it has been made or has changed just now.
-    pub fn is_young(&self) -> bool {
-        !self.has_stood_for(MOMENT)
-    }
-
     pub(super) fn has_stood_for(&self, time: Duration) -> bool {
         self.told_since.get().elapsed() >= time
     }
