@@ -19,6 +19,7 @@ mod mountpoint;
 mod polling;
 mod privileges;
 mod rejoin;
+mod serving;
 mod session;
 mod survey;
 mod threads;

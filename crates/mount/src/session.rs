@@ -17,7 +17,7 @@ use allmend_env::{Task, now, pause_for, sleep_until, spawn, timeout, yield_now};
 use allmend_format::SECTOR_BYTES;
 use allmend_fs::Fs;
 use allmend_fuse::protocol::abi::{InHeader, NodeId};
-use allmend_fuse::{Adapter, TURN, handshake};
+use allmend_fuse::{Adapter, handshake};
 use bytes::Bytes;
 use zerocopy::FromBytes;
 
@@ -30,9 +30,9 @@ use crate::device::probe::probe;
 use crate::eviction::evict;
 use crate::fanotify::{GateGroup, NEEDS_GATE};
 use crate::mountpoint::{Kind, Mountpoint};
-use crate::polling::Polling;
 use crate::rejoin::heir::Heir;
 use crate::rejoin::link::{Exit, Link};
+use crate::serving::answer_requests;
 use crate::threads::{self, spawn_blocking};
 use crate::watchdog::Watchdog;
 use crate::watchdog::gate::Gate;
@@ -417,61 +417,6 @@ async fn let_reads_through(
         adapter.fs().cluster().stop(format!("cannot serve the read gate: {error}"));
     }
     std::future::pending().await
-}
-
-/// Reads requests and starts to answer each, until the file system is unmounted.
-async fn answer_requests(adapter: Rc<Adapter>, device: Rc<Device>) {
-    if adapter.allows_threads() {
-        device.allow_threads(adapter.offers());
-    }
-    let (mut turn_end, mut polling) = (now() + TURN, Polling::new());
-    let (mut begun, batch) = (0, std::env::var("BATCH").map_or(8, |it| it.parse().unwrap()));
-    loop {
-        let request = {
-            let mut next = pin!(device.receive());
-            match futures::poll!(&mut next) {
-                std::task::Poll::Ready(request) => Some(request),
-                std::task::Poll::Pending if begun >= batch => {
-                    begun = 0;
-                    tokio::select! {
-                        biased;
-                        request = next => Some(request),
-                        () = allmend_env::sleep_until_exactly(now() + Duration::from_micros(100)) => None,
-                    }
-                }
-                std::task::Poll::Pending if adapter.start_next() => { begun += 1; None }
-                std::task::Poll::Pending => {
-                    let idle_since = now();
-                    let stay_awake = async {
-                        while idle_since.elapsed() < polling.patience() {
-                            yield_now().await;
-                        }
-                        std::future::pending().await
-                    };
-                    let request = tokio::select! {
-                        biased;
-                        request = next => request,
-                        never = stay_awake => never,
-                    };
-                    polling.waited(idle_since.elapsed(), device.has_one_caller());
-                    turn_end = now() + TURN;
-                    Some(request)
-                }
-            }
-        };
-        if let Some(request) = request {
-            let Some(request) = request.expect("a mounted device can be read") else { break };
-            adapter.accept(request);
-            begun = 0;
-        }
-        adapter.catch_up(|| device.try_receive()).await;
-        if now() > turn_end {
-            yield_now().await;
-            turn_end = now() + TURN;
-        }
-    }
-    while adapter.start_next() {}
-    adapter.unmounted();
 }
 
 /// Some kernels tell a mount on a block device of `sync`, without a flag that says so.

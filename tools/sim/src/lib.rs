@@ -35,5 +35,6 @@ mod watch;
 mod wear;
 
 pub use campaign::Campaign;
+pub use rejoining::backlog::files_per_second;
 pub use rejoining::{run_rejoining, steps};
 pub use run::{Kills, Options, Run, run};

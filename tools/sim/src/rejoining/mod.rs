@@ -6,6 +6,7 @@
 //!
 //! No watchdog drops pages here, so a successor must find by itself who may have seen an old one.
 
+pub mod backlog;
 mod jobs;
 mod scribes;
 pub mod steps;
@@ -33,7 +34,7 @@ use zerocopy::FromBytes;
 
 use crate::dice::{self, one_in, pick};
 use crate::mount::Mount;
-use crate::syscalls::Machine;
+use crate::syscalls::{Machine, Speed};
 
 const NODES: usize = 5;
 const VICTIMS: usize = 2;
@@ -61,6 +62,8 @@ struct Seat {
     features: Cell<Option<Features>>,
     /// Each job is one process.
     barred: Rc<RefCell<BTreeSet<u32>>>,
+    /// That of its nodes, unless each is to draw one.
+    speed: Cell<Option<Speed>>,
     is_served: Cell<bool>,
     is_upgraded: Cell<bool>,
     /// Keeps the next node from starting.
@@ -159,6 +162,7 @@ impl Seat {
             precautions,
             features,
             barred,
+            speed: Cell::new(None),
             is_served,
             is_upgraded,
             is_held: Cell::new(false),
@@ -204,6 +208,7 @@ impl Seat {
             &fs,
             (self.programs, self.kernel.clone(), self.mappings),
         );
+        self.speed.get().inspect(|speed| machine.speed.set(*speed));
         let (adapter, features) = machine.adapt(&fs, earlier);
         self.features.set(Some(features));
         let held = Vec::from_iter(std::iter::from_fn(|| device.try_read()));

@@ -1,6 +1,7 @@
 //! A node's machine: the model of its kernel, joined to the real adapter through the adapter's own seam.
 
 mod callers;
+mod serving;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +25,7 @@ use futures::future::LocalBoxFuture;
 use rustix::io::Errno;
 use zerocopy::{FromBytes, IntoBytes};
 
+pub use self::serving::Speed;
 use super::Program;
 use crate::dice::{self, one_in, pick};
 use crate::farm::Farm;
@@ -47,6 +49,7 @@ pub struct Machine {
     /// The inodes whose attributes the watchdog is to expire.
     gates: RefCell<Vec<Weak<NodeId>>>,
     awaits_quiet: bool,
+    pub speed: Cell<Speed>,
 }
 
 impl Machine {
@@ -89,6 +92,7 @@ impl Machine {
             own_stats: RefCell::default(),
             gates: RefCell::default(),
             awaits_quiet: one_in(3),
+            speed: pick(&[Speed::Instant, Speed::Instant, Speed::Behind]).into(),
         })
     }
 
@@ -109,7 +113,7 @@ impl Machine {
 
     pub fn serve(self: &Rc<Self>, adapter: Rc<Adapter>) {
         let cluster = adapter.fs().cluster().clone();
-        env::spawn(serve(self.device.clone(), adapter));
+        env::spawn(serving::serve(self.device.clone(), adapter, self.speed.get()));
         self.host.spawn(self.clone().keep_house());
         let (lease, lease_end) = tokio::sync::watch::channel(cluster.lease_end());
         cluster.on_lease_end(move |end, _| _ = lease.send(end));
@@ -223,19 +227,6 @@ impl Machine {
             }
         }
     }
-}
-
-/// Now and then the rest of the node has its turn first, and requests wait in the device.
-async fn serve(device: Device, adapter: Rc<Adapter>) {
-    while device.wait_for_request().await {
-        if one_in(4) {
-            env::yield_now().await;
-        }
-        device.try_read().into_iter().for_each(|request| adapter.accept(request.into()));
-        adapter.catch_up(|| device.try_read().map(Into::into)).await;
-        while !device.has_request() && adapter.start_next() {}
-    }
-    std::future::pending().await
 }
 
 impl allmend_fuse::Kernel for Machine {

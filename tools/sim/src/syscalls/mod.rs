@@ -21,7 +21,7 @@ use allmend_format::FileId;
 use rustix::io::Errno;
 
 pub use self::famine::{end_famine, fill_volume, starve};
-pub use self::machine::Machine;
+pub use self::machine::{Machine, Speed};
 use self::meaning::{Fault, Meaning};
 use self::overlap::Part;
 use self::program::Program;

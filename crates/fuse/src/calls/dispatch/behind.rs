@@ -1,9 +1,11 @@
-//! Which requests may wait for their threads' next [slices](crate::cache::slices), on a node that is behind.
+//! Which requests wait for their threads' next [slices](crate::cache::slices), on a node that is behind.
 
 use std::rc::Rc;
 
+use allmend_env::reached;
 use bytes::Bytes;
 
+use crate::cache::slices::Next;
 use crate::calls::Adapter;
 use crate::protocol::abi::{GETATTR_HANDLE, GetattrIn, Opcode};
 use crate::protocol::request::Request;
@@ -19,35 +21,49 @@ impl Adapter {
         {
             self.start(signalled);
         }
-        match slices.add(thread, request, |request| self.may_wait(request)) {
-            Some(request) => self.start(request),
-            // Other nodes may be waiting for this sign.
-            None => self.cache.receipts.heard_from(thread),
+        if let Some(request) = slices.add(thread, request, |request| self.may_wait(request)) {
+            self.start(request);
+        } else {
+            reached("a request waited for its thread's slice");
+            // A recall may be waiting for this sign.
+            self.cache.receipts.heard_from(thread);
         }
         slices.take_overdue().into_iter().for_each(|request| self.start(request));
     }
 
-    /// Must be called whenever the kernel has no request, until it is false. It starts one that has been waiting.
-    pub fn start_next(self: &Rc<Self>) -> bool {
-        self.cache.slices.take_next().map(|request| self.start(request)).is_some()
+    /// Must be called whenever the kernel has no request. It may start one that has been waiting.
+    pub fn start_next(self: &Rc<Self>) -> Next<()> {
+        match self.cache.slices.take_next() {
+            Next::Slice(request) => {
+                self.start(request);
+                Next::Slice(())
+            }
+            Next::Pause(length) => Next::Pause(length),
+            Next::Idle => Next::Idle,
+        }
     }
 
-    /// Only one that reads may, and not if others are likely to wait for its sender.
+    /// Whether any request is waiting for [`Adapter::start_next`].
+    pub fn is_behind(&self) -> bool {
+        self.cache.slices.waiting() > 0
+    }
+
+    /// Only one that reads may, and not if others are likely to be waiting for its sender.
     fn may_wait(&self, request: &Request) -> bool {
-        let (thread, Ok(inode)) = (request.header.thread, self.inode(request.inode())) else { return false };
-        let is_directory = inode.file.id.is_directory();
         let is_reading = match request.opcode() {
             Some(Opcode::Lookup | Opcode::Open | Opcode::Opendir | Opcode::Readlink) => true,
-            // A seek has its file locked.
+            // One that names a descriptor can have its file locked, for a seek or a write.
             Some(Opcode::Getattr | Opcode::Statx) => {
                 request.peek().is_ok_and(|asked: GetattrIn| asked.flags & GETATTR_HANDLE == 0)
             }
-            // No `GETXATTR`: while one thread waits for a directory's ACL, the kernel keeps no other's (`__get_acl`).
+            // Not even a `GETXATTR`. While one thread waits for a directory's ACL, the kernel keeps no other's (`__get_acl`).
             _ => false,
         };
-        is_reading
-            // Whoever changes a directory is checked and looks names up with its lock held.
-            && !(is_directory && inode.gate().is_being_changed())
-            && !(self.cache.kernel.is_ours(thread) || self.following.is_walking(thread) || self.turns.concern(thread))
+        // Whoever changes a directory is checked, and looks names up, with that locked.
+        let may_have_lock = || {
+            self.inode(request.inode()).is_ok_and(|it| it.file.id.is_directory() && it.gate().is_being_changed())
+        };
+        let thread = request.header.thread;
+        is_reading && !may_have_lock() && !self.is_own_thread(thread) && !self.turns.concern(thread)
     }
 }

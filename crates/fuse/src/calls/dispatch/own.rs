@@ -50,6 +50,10 @@ pub fn reply_for_any_inode(opcode: Opcode) -> Option<Reply> {
 }
 
 impl Adapter {
+    pub(in crate::calls) fn is_own_thread(&self, thread: u32) -> bool {
+        self.cache.kernel.is_ours(thread) || self.following.is_walking(thread)
+    }
+
     pub(in crate::calls) async fn own_call(&self, opcode: Opcode, request: &mut Request) -> Answer {
         if opcode == Opcode::Open && request.peek::<OpenIn>()?.flags & crate::OPEN_FOR_PAGES.bits() != 0 {
             return Ok(opened_as(OWN_FILE));

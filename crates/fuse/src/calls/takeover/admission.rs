@@ -183,10 +183,6 @@ impl Adapter {
         (answer, Some(admitted))
     }
 
-    fn is_own_thread(&self, thread: u32) -> bool {
-        self.cache.kernel.is_ours(thread) || self.following.is_walking(thread)
-    }
-
     /// Keeps a second try's `request`, which has done nothing yet, waiting as if it had not been let in. False if it is the node's own.
     pub(in crate::calls) async fn sit_out_hand_over(&self, request: &Request) -> bool {
         if self.is_own_thread(request.header.thread) {
