@@ -5,12 +5,14 @@
 //! directory that the call works in. Merely passing through the same upper directories is no contact.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use crate::call::Effect;
 use crate::footprint::Contact;
-use crate::record::{Outage, SAMPLE_EVERY, SLOW_US, Sample, TICKS_PER_SECOND, Tick};
+use crate::record::{Outage, Sample, TICKS_PER_SECOND, Tick};
 use crate::report::milliseconds;
 
 /// How long after a node goes down a wait may be put down to it.
@@ -49,17 +51,47 @@ impl Class {
 }
 
 impl Sample {
+    fn ends_before(&self, at_s: f64) -> bool {
+        f64::from(self.end_ms) / 1e3 < at_s
+    }
+
+    fn is_due_long_after(&self, at_s: f64) -> bool {
+        f64::from(self.end_ms) / 1e3 - f64::from(self.wait_us) / 1e6 >= at_s + AFTERMATH_S
+    }
+
     fn follows(&self, at_s: f64) -> bool {
-        let end_s = f64::from(self.end_ms) / 1e3;
-        at_s <= end_s && end_s - f64::from(self.wait_us) / 1e6 < at_s + AFTERMATH_S
+        !self.ends_before(at_s) && !self.is_due_long_after(at_s)
+    }
+
+    /// Which of the `outages` it follows. They must be in order of time.
+    fn followed(&self, outages: &[Outage]) -> Range<usize> {
+        let first = outages.partition_point(|outage| self.is_due_long_after(outage.at_s));
+        first..outages.partition_point(|outage| !self.ends_before(outage.at_s))
+    }
+
+    pub fn tick(&self) -> usize {
+        (u64::from(self.end_ms) * TICKS_PER_SECOND / 1000) as usize
     }
 
     /// The closest contact with any node whose outage this call follows.
     pub fn contact(&self, outages: &[Outage]) -> Contact {
-        let followed = outages.iter().filter(|outage| self.follows(outage.at_s));
+        let followed = outages[self.followed(outages)].iter();
         let contacts = followed.filter_map(|outage| outage.contacts.get(self.directory as usize));
         contacts.copied().max().unwrap_or(Contact::Untouched)
     }
+}
+
+/// Lets the longest wait stand for all the `samples` that a report puts in the same places, so that the report stays the same.
+pub fn thin(samples: Vec<Sample>, outages: &[Outage]) -> Vec<Sample> {
+    let mut kept = FxHashMap::default();
+    for sample in samples {
+        let places =
+            (sample.tick(), sample.followed(outages), sample.contact(outages) as u8, sample.effect as u8);
+        let longest = kept.entry(places).or_insert(Sample { calls: 0, ..sample });
+        let calls = longest.calls + sample.calls;
+        *longest = Sample { calls, ..std::cmp::max_by_key(*longest, sample, |it| it.wait_us) };
+    }
+    kept.into_values().collect()
 }
 
 /// Joins the outages that came together into faults, and sums up each. They must be in order of time.
@@ -85,7 +117,7 @@ pub fn faults(outages: &[Outage], samples: &[Sample], ticks: &[Tick]) -> Vec<Fau
     for sample in samples {
         if let Some(fault) = faults.iter_mut().rfind(|fault| sample.follows(fault.at_s)) {
             let class = fault.waits.entry(sample.contact(outages)).or_default();
-            class.calls += if sample.wait_us >= SLOW_US { 1 } else { SAMPLE_EVERY };
+            class.calls += u64::from(sample.calls);
             let longest_ms = class.longest_ms.entry(sample.effect).or_default();
             *longest_ms = longest_ms.max(milliseconds(sample.wait_us));
         }
@@ -96,6 +128,10 @@ pub fn faults(outages: &[Outage], samples: &[Sample], ticks: &[Tick]) -> Vec<Fau
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::call::Call;
+    use crate::random::Dice;
+    use crate::record::Record;
+    use crate::report::Report;
     use Contact::*;
 
     fn outage(at_s: f64) -> Outage {
@@ -106,11 +142,35 @@ mod tests {
     #[test]
     fn a_wait_has_contact_only_in_a_dead_nodes_directory_and_soon_after_its_death() {
         let contact = |end_ms, directory| {
-            Sample { end_ms, wait_us: 900_000, directory, effect: Effect::Read }.contact(&[outage(5.0)])
+            let sample = Sample { calls: 1, end_ms, wait_us: 900_000, directory, effect: Effect::Read };
+            sample.contact(&[outage(5.0)])
         };
         assert_eq!([0, 1, 2].map(|directory| contact(6_000, directory)), [Untouched, Cached, Changed]);
         assert_eq!(contact(4_000, 2), Untouched, "before the death");
         assert_eq!(contact(16_000, 2), Untouched, "long after it");
+    }
+
+    #[test]
+    fn thinning_the_samples_of_a_backlog_changes_nothing_in_the_report() {
+        let mut dice = Dice(1);
+        let mut outages = Vec::from([3.0, 3.2, 9.0, 25.0].map(outage));
+        outages[1].contacts.reverse();
+        let mut draw = |bound| dice.below(bound) as u32;
+        let samples = Vec::from_iter((0..200_000).map(|_| Sample {
+            calls: 1 + draw(2),
+            end_ms: draw(40_000),
+            wait_us: draw(15_000_000),
+            directory: draw(4),
+            effect: [Call::Stat, Call::Rename][draw(2) as usize].effect(),
+        }));
+        let report = |samples| {
+            let (ticks, outages) = (vec![Tick::default(); 400], outages.clone());
+            let record = Record { seconds: 40.0, ticks, samples, outages, ..Record::default() };
+            serde_json::to_string(&Report::new(&record)).unwrap()
+        };
+        let thinned = thin(samples.clone(), &outages);
+        assert!(thinned.len() < samples.len() / 20, "{}", thinned.len());
+        assert_eq!(report(thinned), report(samples));
     }
 
     #[test]

@@ -28,6 +28,9 @@ const CROWDED_STEPS_PER_DIRECTORY: usize = 4;
 
 pub const THREADS_MAX: usize = 6000;
 
+/// The allocator gives each thread a megabyte or two that it hardly touches. In huge pages that is all resident.
+const THREADS_IN_HUGE_PAGES_MAX: usize = 512;
+
 /// One directory's steps.
 #[derive(Default)]
 struct Lane {
@@ -75,6 +78,9 @@ impl<W: Workload> Pool<W> {
             return spare.unpark();
         }
         let (pool, number) = (self.clone(), self.threads.fetch_add(1, Relaxed));
+        if number == THREADS_IN_HUGE_PAGES_MAX {
+            let _only_saves_memory = rustix::thread::disable_transparent_huge_pages(true);
+        }
         let builder = thread::Builder::new().name("bench".into()).stack_size(STACK_BYTES);
         if number >= THREADS_MAX || builder.spawn(move || pool.work(Worker::new(number))).is_err() {
             // Steps now start late, which their waits will show.

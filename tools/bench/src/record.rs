@@ -15,7 +15,7 @@ pub const TICKS_PER_SECOND: u64 = 10;
 pub const SLOW_US: u32 = 10_000;
 
 /// Of the shorter waits, one in this many is kept.
-pub const SAMPLE_EVERY: u64 = 64;
+pub const SAMPLE_EVERY: u32 = 64;
 
 /// Drivers that start further apart than this did not run together.
 const START_SPREAD_S: f64 = 10.0;
@@ -76,6 +76,8 @@ impl Tick {
 /// One call on a healthy node.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Sample {
+    /// How many it stands for.
+    pub calls: u32,
     pub end_ms: u32,
     pub wait_us: u32,
     pub directory: u32,

@@ -6,13 +6,18 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use crate::aftermath::thin;
 use crate::call::Call;
 use crate::histogram::{Histogram, LiveHistogram, raise};
 use crate::node::DirId;
-use crate::record::{Counts, Record, SAMPLE_EVERY, SLOW_US, Sample, TICKS_PER_SECOND, Tick};
+use crate::record::{Counts, Outage, Record, SAMPLE_EVERY, SLOW_US, Sample, TICKS_PER_SECOND, Tick};
 
 const SHARDS: usize = 32;
 const EXAMPLES_KEPT: usize = 8;
+
+/// So many samples are kept as they are, and so are those of the last while, in which an outage may yet become known.
+const SAMPLES_FREELY: usize = 1 << 20;
+const SETTLING: Duration = HUNG;
 
 /// A call that takes longer than a dead node's recovery may is counted as hung.
 pub const HUNG: Duration = Duration::from_secs(30);
@@ -60,6 +65,7 @@ pub struct Recorder {
     shards: Vec<Shard>,
     tasks: Vec<(&'static str, LiveHistogram)>,
     unhealthy: LiveHistogram,
+    thinned: Mutex<Vec<Sample>>,
     counts: Mutex<Counts>,
     examples: Mutex<Vec<String>>,
 }
@@ -87,6 +93,7 @@ impl Recorder {
             shards: (0..SHARDS).map(shard).collect(),
             tasks: tasks.iter().map(|&name| (name, LiveHistogram::new())).collect(),
             unhealthy: LiveHistogram::new(),
+            thinned: Mutex::default(),
             counts: Mutex::default(),
             examples: Mutex::default(),
         }
@@ -121,10 +128,23 @@ impl Recorder {
             tick.operations.fetch_add(call.is_operation().into(), Relaxed);
             raise(&tick.longest_us, wait_us);
         }
-        if wait_us >= SLOW_US || draw.is_multiple_of(SAMPLE_EVERY) {
+        if wait_us >= SLOW_US || draw.is_multiple_of(SAMPLE_EVERY.into()) {
             let (end_ms, directory) = (elapsed.as_millis() as u32, directory as u32);
-            shard.samples.lock().push(Sample { end_ms, wait_us, directory, effect: call.effect() });
+            let calls = if wait_us >= SLOW_US { 1 } else { SAMPLE_EVERY };
+            shard.samples.lock().push(Sample { calls, end_ms, wait_us, directory, effect: call.effect() });
         }
+    }
+
+    /// Keeps the samples few, if nearly every wait is long. The `outages` must be all that the report will have, up to now.
+    pub fn thin_samples(&self, outages: impl FnOnce() -> Vec<Outage>) {
+        let count: usize = self.shards.iter().map(|shard| shard.samples.lock().len()).sum();
+        let settled = self.elapsed(Instant::now()).and_then(|elapsed| elapsed.checked_sub(SETTLING));
+        let Some(settled) = settled.filter(|_| count > SAMPLES_FREELY) else { return };
+        let mut old = Vec::new();
+        for shard in &self.shards {
+            old.extend(shard.samples.lock().extract_if(.., |it| u128::from(it.end_ms) < settled.as_millis()));
+        }
+        self.thinned.lock().extend(thin(old, &outages()));
     }
 
     /// Records a task that ends now.
@@ -197,6 +217,7 @@ impl Recorder {
             calls: vec![Histogram::default(); Call::ALL.len()],
             unhealthy: self.unhealthy.snapshot(),
             ticks: (0..ticks_in(length)).map(|index| self.tick(index)).collect(),
+            samples: std::mem::take(&mut self.thinned.lock()),
             ..Record::default()
         };
         for shard in &self.shards {

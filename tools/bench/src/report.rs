@@ -172,8 +172,7 @@ impl Report {
         }
         let wait_ms = milliseconds(sample.wait_us);
         self.longest_untouched_ms = self.longest_untouched_ms.max(wait_ms);
-        let tick = u64::from(sample.end_ms) * TICKS_PER_SECOND / 1000;
-        if let Some(moment) = self.timeline.get_mut(tick as usize) {
+        if let Some(moment) = self.timeline.get_mut(sample.tick()) {
             moment.longest_untouched_ms = moment.longest_untouched_ms.max(wait_ms);
         }
     }

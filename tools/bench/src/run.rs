@@ -21,7 +21,7 @@ use crate::marks::{Event, Marks};
 use crate::node::{Node, unix_seconds};
 use crate::pool::Pool;
 use crate::random::Dice;
-use crate::record::{Conditions, Record, TICKS_PER_SECOND};
+use crate::record::{Conditions, Outage, Record, TICKS_PER_SECOND};
 use crate::recorder::HUNG;
 use crate::sequence::Sequences;
 use crate::site::{Site, make_room_for_files, meet, open_site};
@@ -46,6 +46,7 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const GREETING_PATIENCE: Duration = Duration::from_secs(30);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 const CHORE_THREADS_PER_NODE: usize = 4;
+const THINNING_INTERVAL_S: u64 = 10;
 const WARM_SHARES: usize = CHORE_THREADS_PER_NODE;
 
 /// How long a setup or audit may go without finishing a unit, and how long other drivers may take.
@@ -145,10 +146,8 @@ fn drive<W: Workload>(
     run.take_leave()?;
     record.counts = run.site.recorder.counts();
     record.examples = run.site.recorder.examples();
-    let outages = |node: &Arc<Node>| node.outages(record.start_unix_s);
-    record.outages = run.site.nodes.iter().flat_map(outages).collect();
-    record.outages.extend(listener.iter().flat_map(|listener| listener.outages(record.start_unix_s, end)));
-    record.outages.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+    let witnessed = listener.iter().flat_map(|listener| listener.outages(record.start_unix_s, end));
+    record.outages = run.outages(record.start_unix_s, witnessed);
     record.notes = run.notes.drain(..).map(|(at, text)| (at - record.start_unix_s, text)).collect();
 
     // After a failure the files are the evidence.
@@ -268,6 +267,10 @@ impl<W: Workload> Run<'_, W> {
                 break;
             }
             self.report_second(second);
+            // The outages of other parts are known only when the records are merged.
+            if config.part.count == 1 && second.is_multiple_of(THINNING_INTERVAL_S) {
+                site.recorder.thin_samples(|| self.outages(start_unix_s, []));
+            }
         }
         self.watch(end, over)?;
         let (cpu, length) =
@@ -300,6 +303,14 @@ impl<W: Workload> Run<'_, W> {
             counters: counters.map(|(after, before)| after.since(&before)).unwrap_or_default(),
             ..site.recorder.timings(length)
         })
+    }
+
+    /// Those of this driver's nodes and the `others`, in order, with times in seconds after `start_unix_s`.
+    fn outages(&self, start_unix_s: f64, others: impl IntoIterator<Item = Outage>) -> Vec<Outage> {
+        let own = self.site.nodes.iter().flat_map(|node| node.outages(start_unix_s));
+        let mut all = Vec::from_iter(own.chain(others));
+        all.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+        all
     }
 
     /// Reports the figures of the second that has just ended.

@@ -61,7 +61,8 @@ impl Adapter {
         };
         // Whoever changes a directory is checked, and looks names up, with that locked.
         let may_have_lock = || {
-            self.inode(request.inode()).is_ok_and(|it| it.file.id.is_directory() && it.gate().is_being_changed())
+            self.inode(request.inode())
+                .is_ok_and(|it| it.file.id.is_directory() && it.gate().is_being_changed())
         };
         let thread = request.header.thread;
         is_reading && !may_have_lock() && !self.is_own_thread(thread) && !self.turns.concern(thread)

@@ -28,7 +28,9 @@ pub async fn serve(device: Device, adapter: Rc<Adapter>, speed: Speed) {
             go_on_without_request(&device, &adapter, speed).await;
         }
         match speed {
-            Speed::Limited(steps) if u32::is_multiple_of(step, steps) => sleep(Duration::from_millis(1)).await,
+            Speed::Limited(steps) if u32::is_multiple_of(step, steps) => {
+                sleep(Duration::from_millis(1)).await
+            }
             Speed::Instant | Speed::Behind if one_in(4) => yield_now().await,
             _ => {}
         }
