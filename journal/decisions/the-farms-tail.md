@@ -45,8 +45,7 @@ Offered 85,000 a second, a quiet machine that makes 65,000 flat out did 45,000. 
 1. **A [trail](trails.md) was given back before the walk came to it.** It was kept for 100 ms, and in a queue one step of a walk takes that long. So each directory was fetched twice. It is now kept for 16 times as long as its fetch took, from 0.1 to 2 s.
    Busy, offered 12,000, in alternate runs: 3,004 / 3,209 / 3,014 a second became **4,706 / 5,487 / 4,844**. Flat out those cores make about 11,000.
    The price is that a node which dies just then holds up changes to a few directories that it never entered, for its lease.
-2. **A [gate](gates.md) stays closed for as long as its `GETATTR` queues,** and everybody who comes meanwhile sends one too, and then a `GETXATTR`. Those two rose from 2.5 an operation to 4.1. This is not mended.
-   The node would have to read ahead in the kernel's queue and answer them first, and several rules rest on the order of requests.
+2. **A [gate](gates.md) stays closed for as long as its `GETATTR` queues,** and everybody who comes meanwhile sends one too, and then a `GETXATTR`. Those two rose from 2.5 an operation to 4.1. [Slices](slices.md) have since mended this.
 3. With over 1,024 steps under way, the driver gives a directory only four threads. That is part of the load, and probably why cores were idle.
 
 ## A lone caller never started the polling

@@ -78,6 +78,7 @@ const REQUIRED_OF_SYSCALLS: &[(u64, &str)] = &[
     (200, "the kernel discarded the attributes in a reply"),
     (200, "a check did not wait for a directory's owner"),
     (200, "a mapper read for another node"),
+    (200, "a request waited for its thread's slice"),
     (5000, "a mapper's answer was overtaken"),
     (5000, "a mapper died before it answered"),
     (5000, "the kernel settled a rename by itself"),

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use allmend_env::reached;
 use bytes::Bytes;
 
+use crate::cache::inodes::Inode;
 use crate::cache::slices::Next;
 use crate::calls::Adapter;
 use crate::protocol::abi::{GETATTR_HANDLE, GetattrIn, Opcode};
@@ -48,23 +49,25 @@ impl Adapter {
         self.cache.slices.waiting() > 0
     }
 
-    /// Only one that reads may, and not if others are likely to be waiting for its sender.
+    /// Only a check, a `stat` or an open may, and not if anything is likely to be held for its sender.
     fn may_wait(&self, request: &Request) -> bool {
-        let is_reading = match request.opcode() {
-            Some(Opcode::Lookup | Opcode::Open | Opcode::Opendir | Opcode::Readlink) => true,
+        let is_such = match request.opcode() {
+            Some(Opcode::Open | Opcode::Opendir | Opcode::Readlink) => true,
             // One that names a descriptor can have its file locked, for a seek or a write.
             Some(Opcode::Getattr | Opcode::Statx) => {
                 request.peek().is_ok_and(|asked: GetattrIn| asked.flags & GETATTR_HANDLE == 0)
             }
-            // Not even a `GETXATTR`. While one thread waits for a directory's ACL, the kernel keeps no other's (`__get_acl`).
+            // A `LOOKUP` may have its directory locked. And while one thread waits for a directory's ACL, the kernel keeps no
+            // other's (`__get_acl`).
             _ => false,
         };
-        // Whoever changes a directory is checked, and looks names up, with that locked.
-        let may_have_lock = || {
-            self.inode(request.inode())
-                .is_ok_and(|it| it.file.id.is_directory() && it.gate().is_being_changed())
-        };
+        // Whoever changes a directory is checked with that locked.
+        let is_being_changed = |it: Rc<Inode>| it.file.id.is_directory() && it.gate().is_being_changed();
         let thread = request.header.thread;
-        is_reading && !may_have_lock() && !self.is_own_thread(thread) && !self.turns.concern(thread)
+        is_such
+            && !self.inode(request.inode()).is_ok_and(is_being_changed)
+            && !self.is_own_thread(thread)
+            && !self.retries.is_retrying(request)
+            && !self.turns.concern(thread)
     }
 }
