@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use allmend_cluster::Stopped;
-use allmend_env::{Task, now, pause_for, sleep_until, spawn, timeout, yield_now};
+use allmend_env::{Task, now, pause_for, sleep_until, spawn, timeout};
 use allmend_format::SECTOR_BYTES;
 use allmend_fs::Fs;
 use allmend_fuse::protocol::abi::{InHeader, NodeId};

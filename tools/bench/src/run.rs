@@ -18,7 +18,7 @@ use crate::counters::Reading;
 use crate::listener::Listener;
 use crate::load::{Crew, Load};
 use crate::marks::{Event, Marks};
-use crate::node::{Node, unix_seconds};
+use crate::node::unix_seconds;
 use crate::pool::Pool;
 use crate::random::Dice;
 use crate::record::{Conditions, Outage, Record, TICKS_PER_SECOND};
