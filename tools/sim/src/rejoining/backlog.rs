@@ -41,7 +41,6 @@ pub fn files_per_second(threads: usize) -> f64 {
             })
         };
         join_all((0..threads).map(|_| read(done.clone()))).await;
-        hall.close().await;
         f64::from(done.get()) / LENGTH.as_secs_f64()
     })
 }
