@@ -70,8 +70,8 @@ pub trait Holder {
         keep: Option<Mode>,
     ) -> LocalBoxFuture<'static, Option<Bytes>>;
 
-    /// The value for the next holders of a key that this node has created, and has since kept shared. No keeper has one,
-    /// since that downgrade sent nothing.
+    /// The value for the next holders of a key that this node has shared, if it is at hand. A keeper that lacks one asks
+    /// the key's creator, or a reader.
     fn value(&self, _key: Key) -> Option<Bytes> {
         None
     }

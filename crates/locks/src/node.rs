@@ -46,6 +46,8 @@ pub(crate) struct Node {
     pub settled: Bell,
     /// Rung while void locks wait to be downconverted.
     pub voids: Bell,
+    /// Rung when a grant has asked for a value.
+    pub offers: Bell,
     /// Rung after messages, views and downconverts.
     progress: Notify,
     /// Rung while this node may be waiting for keepers.
@@ -97,6 +99,7 @@ impl Node {
             progress,
             roll_call: RollCall::default(),
             waits: Bell::default(),
+            offers: Bell::default(),
             rerouted: Notify::new(),
         });
         node.catch_up();
@@ -130,6 +133,7 @@ impl Node {
         node.run(upkeep::downgrade_idle(node.clone()));
         node.run(upkeep::publish_watermarks(node.clone()));
         node.run(upkeep::downconvert_void(node.clone()));
+        node.run(upkeep::offer_values(node.clone()));
         node
     }
 
@@ -151,6 +155,7 @@ impl Node {
         self.rounds.ring_if(|| cache.needs_rounds());
         self.settled.ring_if(|| cache.has_settled_births());
         self.voids.ring_if(|| cache.has_void_backlog());
+        self.offers.ring_if(|| cache.owes_values());
         if cache.take_has_reclaimed() {
             self.progress.notify_waiters();
         }

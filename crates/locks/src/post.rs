@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use crate::Stats;
 use crate::births::Watermarks;
-use crate::keeper::LastWriters;
+use crate::keeper::{LastWriters, Values};
 use crate::message::{self, Epoch, Message};
 use crate::placement::{Partition, Placement};
 use crate::route::Detours;
@@ -40,6 +40,7 @@ pub(crate) struct Post {
     /// The partitions to which a request has gone while somebody was known to be slow.
     pub to_check: Vec<Partition>,
     pub last_writers: LastWriters,
+    pub values: Values,
     /// What creators have lately said that they have let go of.
     pub let_go: FxHashMap<NodeId, Watermarks>,
     pub stats: Stats,
@@ -66,6 +67,7 @@ impl Post {
             is_rerouted,
             to_check,
             last_writers,
+            values: Values::default(),
             let_go: FxHashMap::default(),
             stats,
             batches,

@@ -1,12 +1,12 @@
 //! The background work that keeps small what would wait for this node, or that waits for another.
 //!
 //! It downconverts idle and void locks a few at a time, so that no call waits for a whole sweep. It publishes
-//! this node's watermarks, and fetches those of silent creators.
+//! this node's watermarks, fetches those of silent creators, and sends the values that keepers lack.
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{reached, yield_now};
+use allmend_env::{reached, sleep, yield_now};
 use allmend_format::NodeId;
 
 use crate::births::Watermarks;
@@ -16,6 +16,9 @@ use crate::node::Node;
 
 /// How many downconverts are begun in one turn of the event loop.
 const DOWNCONVERTS_AT_ONCE: usize = 32;
+
+/// How long a reader has, before its value is sent, to read what the lock covers and what lies behind that.
+const OFFER_DELAY: Duration = Duration::from_millis(100);
 
 /// Gives up the exclusive locks that lie idle. Runs for as long as the node does.
 pub(crate) async fn downgrade_idle(node: Rc<Node>) {
@@ -49,6 +52,23 @@ pub(crate) async fn downconvert_void(node: Rc<Node>) {
         node.voids.wait(Duration::ZERO).await;
         yield_now().await;
         node.with(|state| state.cache.work_off_voids(&mut state.post, DOWNCONVERTS_AT_ONCE));
+    }
+}
+
+/// Sends the values that grants have asked for. Runs for as long as the node does.
+pub(crate) async fn offer_values(node: Rc<Node>) {
+    loop {
+        node.offers.wait(Duration::ZERO).await;
+        let owed = node.with(|state| state.cache.take_values_owed());
+        sleep(OFFER_DELAY).await;
+        for grants in owed.chunks(DOWNCONVERTS_AT_ONCE) {
+            for &grant in grants {
+                if let Some(value) = node.holder.upgrade().and_then(|holder| holder.value(grant.0)) {
+                    node.with(|state| state.cache.offer(&mut state.post, grant, value));
+                }
+            }
+            yield_now().await;
+        }
     }
 }
 

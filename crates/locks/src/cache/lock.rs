@@ -196,7 +196,9 @@ impl Lock<'_> {
             self.books.heat.count(self.key);
             self.release(Pace::Urgent, giving.asked_by.zip(value));
         } else if self.entry.known_to_keepers {
-            self.release(Pace::Lazy, None);
+            // Whoever changed it may long have gone when the first reader comes, and a shared lock is not recalled for that.
+            let is_granted = keep == Level::Shared && self.entry.ticket != Ticket::BIRTH;
+            self.release(Pace::Lazy, is_granted.then_some(self.entry.epoch).zip(value));
         }
         if giving.recall.keep < keep {
             self.traffic().giving = Some(Giving { step: Step::Deciding, ..giving });
@@ -234,7 +236,10 @@ impl Lock<'_> {
             return;
         }
         let granted = self.traffic().asking.take_if(|asking| asking.grant.is_some());
-        let Some(Asking { request, recall, grant: Some((epoch, grant)), .. }) = granted else { return };
+        let Some(Asking { request, recall, grant: Some((epoch, mut grant)), .. }) = granted else { return };
+        if grant.value.take_if(|value| value.is_empty()).is_some() {
+            self.books.values_owed.push((self.key, request.ticket));
+        }
         self.post.stats.grants += 1;
         self.post.stats.values += u64::from(grant.value.is_some());
         self.set_level(grant.mode.into());

@@ -11,10 +11,11 @@ use allmend_env::reached;
 use allmend_format::NodeId;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::replica::Replica;
 use super::table::Holding;
-use super::values::Values;
+use super::values::Term;
 use crate::key::{Key, Level, Mode};
 use crate::lingering;
 use crate::message::{
@@ -30,7 +31,7 @@ const PASSED_MAX: u8 = 8;
 pub(crate) struct Arbiter {
     pub epoch: Epoch,
     queues: FxHashMap<Key, Queue>,
-    values: Values,
+    term: Term,
 }
 
 /// The requests for one key.
@@ -89,8 +90,8 @@ impl Waiter {
 }
 
 impl Arbiter {
-    pub(crate) fn new(epoch: Epoch) -> Self {
-        Self { epoch, queues: FxHashMap::default(), values: Values::default() }
+    pub(crate) fn new(post: &mut Post, epoch: Epoch) -> Self {
+        Self { epoch, queues: FxHashMap::default(), term: post.values.begin_term() }
     }
 
     pub(crate) fn queues(&self) -> usize {
@@ -146,7 +147,7 @@ impl Arbiter {
     /// Lets `event` work on one key, and then sends whatever grants, refusals and recalls follow from it.
     fn decide(&mut self, replica: &mut Replica, post: &mut Post, key: Key, event: impl FnOnce(&mut Lock)) {
         let queue = self.queues.remove(&key).unwrap_or_default();
-        let mut lock = Lock { key, queue, values: &mut self.values, replica, post };
+        let mut lock = Lock { key, queue, term: self.term, replica, post };
         event(&mut lock);
         lock.settle();
         if !lock.queue.waiters.is_empty() || lock.queue.sticky.is_some() {
@@ -171,7 +172,7 @@ pub(crate) fn pinners(
 struct Lock<'a> {
     key: Key,
     queue: Queue,
-    values: &'a mut Values,
+    term: Term,
     replica: &'a mut Replica,
     post: &'a mut Post,
 }
@@ -242,19 +243,23 @@ impl Lock<'_> {
         }
     }
 
-    /// Lowers what the table lists for `node`, unless the release is older than that.
+    /// Lowers what the table lists for `node`, unless the release is older than that, and keeps its value.
     fn release(&mut self, node: NodeId, ticket: Ticket, level: Level, value: Option<(Epoch, Bytes)>) {
         let Some(holding) = self.replica.table.holding(self.key, node) else { return };
-        if holding.ticket > ticket || holding.level <= level {
+        let is_offer = holding.owes_value && (holding.ticket, holding.level) == (ticket, level);
+        if !is_offer && (holding.ticket > ticket || holding.level <= level) {
             return;
+        }
+        if (is_offer || holding.level == Level::Exclusive)
+            && let Some((_, value)) = value.filter(|(epoch, _)| *epoch == self.replica.epoch)
+        {
+            self.post.values.insert(self.term, self.key, &value);
+        }
+        if is_offer {
+            return reached("a reader answered a call for a value");
         }
         if holding.level == Level::Exclusive && holding.ticket != Ticket::BIRTH {
             self.post.last_writers.note(self.key, node);
-        }
-        if holding.level == Level::Exclusive
-            && let Some((_, value)) = value.filter(|(epoch, _)| *epoch == self.replica.epoch)
-        {
-            self.values.insert(self.key, &value);
         }
         self.replica.apply(self.post, self.key, Change::Set(node, holding.ticket, level));
         if level == Level::Nothing {
@@ -287,14 +292,22 @@ impl Lock<'_> {
         self.mark_stalled();
         if let Some((mode, grantees)) = self.take_grantees() {
             let value = match mode {
-                Mode::Shared => self.values.get(self.key),
-                Mode::Exclusive => self.values.remove(self.key),
+                Mode::Shared => self.post.values.get(self.term, self.key).or_else(|| self.call_for_value()),
+                Mode::Exclusive => self.post.values.remove(self.term, self.key),
             };
             self.grant(mode, value, grantees);
             self.mark_stalled();
         }
         self.turn_away();
         self.recall();
+    }
+
+    /// The empty value by which a grant asks for the real one (see `cache::offers`). What only one node reads is not worth a
+    /// message. Nor is every reader of a crowd asked, but one more each time that the crowd has doubled.
+    fn call_for_value(&self) -> Option<Bytes> {
+        let is_reader =
+            |holding: &&Holding| holding.level == Level::Shared && holding.ticket != Ticket::BIRTH;
+        self.holdings().iter().filter(is_reader).count().is_power_of_two().then(Bytes::new)
     }
 
     /// Lowers what a silent creator holds by birth, if its watermark has passed the key.
@@ -367,8 +380,8 @@ impl Lock<'_> {
         let recall =
             self.recall_for_next().filter(|recall| recall.keep < mode.into() && recall.urge > Urge::IfIdle);
         grantees.iter_mut().for_each(|grantee| grantee.recall = recall);
-        let nodes: Vec<_> =
-            grantees.iter().filter(|_| recall.is_some()).map(|grantee| grantee.node).collect();
+        let owes_value = mode == Mode::Shared && value.as_ref().is_some_and(Bytes::is_empty);
+        let nodes: SmallVec<[_; 1]> = grantees.iter().map(|grantee| grantee.node).collect();
         let pinned_elsewhere = match mode {
             Mode::Shared => {
                 lingering::may_have_had_writer(&self.replica.table, self.key, &self.post.placement)
@@ -388,11 +401,14 @@ impl Lock<'_> {
             self.key,
             Change::Grant(Grant { mode, pinned_elsewhere, void_readers, value }, grantees),
         );
-        let holdings = self.replica.table.holdings_mut(self.key);
-        holdings
-            .iter_mut()
-            .filter(|holding| nodes.contains(&holding.node))
-            .for_each(|held| held.recalled = recall);
+        for holding in self.replica.table.holdings_mut(self.key) {
+            if nodes.contains(&holding.node) {
+                (holding.recalled, holding.owes_value) = (recall, owes_value);
+            } else if mode == Mode::Exclusive {
+                // A void reader has been passed, and what it has read will be stale.
+                holding.owes_value = false;
+            }
+        }
     }
 
     /// Answers the requests that would rather not wait.

@@ -21,6 +21,7 @@ use self::arbiter::Arbiter;
 pub(crate) use self::last_writers::LastWriters;
 use self::replica::Replica;
 pub(crate) use self::table::{Holding, Row, Table};
+pub(crate) use self::values::Values;
 use crate::key::Level;
 use crate::message::{Change, Epoch, Message, Obstacle, Ticket, ToHolder, ToKeeper};
 use crate::placement::{Keepers, Partition, Placement};
@@ -344,7 +345,7 @@ impl Keeper {
         let in_use = share.replica(epoch).is_some_and(|replica| !replica.sealed);
         let (true, Role::TakingOver { backlog, .. }) = (in_use, &mut share.role) else { return };
         let backlog = std::mem::take(backlog);
-        share.role = Role::First(Arbiter::new(epoch));
+        share.role = Role::First(Arbiter::new(post, epoch));
         post.stats.takeovers += 1;
         self.to_audit.insert(partition);
         backlog.into_iter().for_each(|(from, message)| self.receive(post, from, partition, message));

@@ -20,6 +20,8 @@ pub(crate) struct Holding {
     pub level: Level,
     /// What the first keeper has last asked of it. Not copied: a successor asks again.
     pub recalled: Option<Recall>,
+    /// Whether its grant has asked it for the value, and no writer has come since. Not copied either.
+    pub owes_value: bool,
 }
 
 #[derive(Default)]
@@ -73,7 +75,7 @@ impl Table {
             holdings.swap_remove(index);
         }
         if level > Level::Nothing {
-            holdings.push(Holding { node, ticket, level, recalled: None });
+            holdings.push(Holding { node, ticket, level, recalled: None, owes_value: false });
         } else if holdings.is_empty() {
             self.0.remove(&key);
         }
