@@ -42,13 +42,6 @@ pub use lingering::REJOINING_TIME;
 pub use locks::{Locks, never_waiting_for};
 pub use stats::{Hot, Stats, Wait};
 
-/// Trial: whether `ALLMEND_TRIAL` names this switch.
-pub fn trial(name: &str) -> bool {
-    static ON: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("ALLMEND_TRIAL").unwrap_or_default());
-    ON.contains(name)
-}
-
 /// The largest value that travels with a lock. A larger one is left behind.
 pub const VALUE_BYTES_MAX: usize = 32 << 10;
 

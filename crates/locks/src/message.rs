@@ -70,8 +70,6 @@ pub(crate) enum Message {
     Recheck(Partition),
     /// The sender knows of this detour.
     Detour(Partition, Epoch),
-    /// Trial: to every keeper, ahead of a request.
-    Intent(Key, Ticket, bool),
 }
 
 /// What a holder, or a node that wants to be one, tells the first keeper.
@@ -112,8 +110,6 @@ pub(crate) enum ToHolder {
     Waiting(Ticket, Obstacle),
     /// The table lists this much for the node, which is to send a release if it has less.
     Audit(Ticket, Level),
-    /// Trial: a later keeper lists the node.
-    Noted(Ticket),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -212,7 +208,7 @@ impl Message {
     /// The partition that it is about.
     pub(crate) fn partition(&self, placement: &Placement) -> Partition {
         match *self {
-            Self::ToKeeper(key, _) | Self::ToHolder(key, ..) | Self::Change(key, ..) | Self::Intent(key, ..) => {
+            Self::ToKeeper(key, _) | Self::ToHolder(key, ..) | Self::Change(key, ..) => {
                 placement.partition_of(key)
             }
             Self::Outdated(it, _) | Self::Retire(it, _) | Self::Recheck(it) | Self::Detour(it, _) => it,
@@ -237,8 +233,6 @@ impl Message {
             Self::Retire(..) => "retire",
             Self::Recheck(_) => "recheck",
             Self::Detour(..) => "detour",
-            Self::Intent(..) => "intent",
-            Self::ToHolder(.., ToHolder::Noted(..)) => "noted",
         }
     }
 }

@@ -41,7 +41,6 @@ pub(crate) struct Post {
     pub to_check: Vec<Partition>,
     pub last_writers: LastWriters,
     pub values: Values,
-    pub direct: rustc_hash::FxHashSet<(NodeId, u64)>,
     /// What creators have lately said that they have let go of.
     pub let_go: FxHashMap<NodeId, Watermarks>,
     pub stats: Stats,
@@ -69,7 +68,6 @@ impl Post {
             to_check,
             last_writers,
             values: Values::default(),
-            direct: Default::default(),
             let_go: FxHashMap::default(),
             stats,
             batches,

@@ -93,11 +93,6 @@ impl State {
                 }
                 Message::ToHolder(key, epoch, news) => cache.receive(post, key, epoch, news),
                 Message::Change(key, epoch, change) => keeper.copy(post, key, epoch, change),
-                Message::Intent(_, ticket, true) => _ = post.direct.insert((from, ticket.0)),
-                Message::Intent(key, ticket, false) => {
-                    let epoch = keeper.in_use(post.placement.partition_of(key)).unwrap_or_default();
-                    post.send(from, Pace::Urgent, Message::ToHolder(key, epoch, message::ToHolder::Noted(ticket)));
-                }
                 Message::Retire(partition, epoch) => keeper.retire(post, partition, epoch),
             }
         }

@@ -113,7 +113,6 @@ pub(super) struct Asking {
     pub request: Request,
     /// How many ticks it has been open for.
     pub ticks: u32,
-    pub notes_missing: usize,
     pub obstacle: Obstacle,
     /// Those who were suspects when it was first stalled, and still are.
     pub first_suspects: Option<Vec<NodeId>>,

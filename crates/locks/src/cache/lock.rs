@@ -83,7 +83,6 @@ impl Lock<'_> {
             ToHolder::Waiting(ticket, obstacle) => {
                 self.entry.asking_for(ticket).into_iter().for_each(|asking| asking.obstacle = obstacle);
             }
-            ToHolder::Noted(ticket) => self.entry.asking_for(ticket).into_iter().for_each(|it| it.notes_missing -= 1),
             ToHolder::Audit(ticket, level) => {
                 if let Some(asking) = self.entry.asking_for(ticket) {
                     asking.listed = true;
@@ -198,7 +197,7 @@ impl Lock<'_> {
             self.release(Pace::Urgent, giving.asked_by.zip(value));
         } else if self.entry.known_to_keepers {
             // Whoever changed it may long have gone when the first reader comes, and a shared lock is not recalled for that.
-            let is_granted = keep == Level::Shared && self.entry.ticket != Ticket::BIRTH && !crate::trial("noidle");
+            let is_granted = keep == Level::Shared && self.entry.ticket != Ticket::BIRTH;
             self.release(Pace::Lazy, is_granted.then_some(self.entry.epoch).zip(value));
         }
         if giving.recall.keep < keep {
@@ -236,7 +235,7 @@ impl Lock<'_> {
         if self.entry.giving().is_some_and(|giving| giving.step.is_with_holder()) {
             return;
         }
-        let granted = self.traffic().asking.take_if(|asking| asking.grant.is_some() && asking.notes_missing == 0);
+        let granted = self.traffic().asking.take_if(|asking| asking.grant.is_some());
         let Some(Asking { request, recall, grant: Some((epoch, mut grant)), .. }) = granted else { return };
         if grant.value.take_if(|value| value.is_empty()).is_some() {
             self.books.values_owed.push((self.key, request.ticket));
@@ -336,16 +335,7 @@ impl Lock<'_> {
         self.post.stats.requests.entry(self.key.space).or_default()[mode as usize] += 1;
         let request = Request { ticket: self.books.last_ticket, mode, urge };
         let obstacle = Obstacle { node: self.post.first_keeper(self.partition), stalled: false };
-        let copies = if crate::trial("direct") { 3 } else if crate::trial("pair") { 2 } else { 0 };
-        let mut told = Vec::from_iter(self.post.keepers(self.partition).iter().copied().take(copies));
-        if mode != Mode::Shared || self.entry.level >= Level::Shared {
-            told.clear();
-        }
-        for (place, keeper) in told.iter().enumerate() {
-            self.post.send(*keeper, Pace::Urgent, Message::Intent(self.key, request.ticket, place == 0));
-        }
         self.traffic().asking = Some(Asking {
-            notes_missing: told.len().saturating_sub(1),
             request,
             ticks: 0,
             obstacle,

@@ -307,7 +307,7 @@ impl Lock<'_> {
     fn call_for_value(&self) -> Option<Bytes> {
         let is_reader =
             |holding: &&Holding| holding.level == Level::Shared && holding.ticket != Ticket::BIRTH;
-        self.holdings().iter().filter(is_reader).count().is_power_of_two().then(Bytes::new).filter(|_| !crate::trial("nooffer"))
+        self.holdings().iter().filter(is_reader).count().is_power_of_two().then(Bytes::new)
     }
 
     /// Lowers what a silent creator holds by birth, if its watermark has passed the key.
@@ -396,17 +396,11 @@ impl Lock<'_> {
                 && self.post.placement.may_be_alive(holding.node)
         };
         let void_readers = self.holdings().iter().filter(is_passed).map(|holding| holding.node).collect();
-        let grant = Grant { mode, pinned_elsewhere, void_readers, value };
-        let (direct, grantees): (Vec<_>, Vec<_>) =
-            grantees.into_iter().partition(|it| self.post.direct.remove(&(it.node, it.ticket.0)));
-        for to in direct {
-            self.replica.table.set(self.key, to.node, to.ticket, mode.into());
-            let news = ToHolder::Grant(to.ticket, grant.clone(), to.recall);
-            self.replica.tell(self.post, to.node, self.key, news);
-        }
-        if !grantees.is_empty() {
-            self.replica.apply(self.post, self.key, Change::Grant(grant, grantees));
-        }
+        self.replica.apply(
+            self.post,
+            self.key,
+            Change::Grant(Grant { mode, pinned_elsewhere, void_readers, value }, grantees),
+        );
         for holding in self.replica.table.holdings_mut(self.key) {
             if nodes.contains(&holding.node) {
                 (holding.recalled, holding.owes_value) = (recall, owes_value);

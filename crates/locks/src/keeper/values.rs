@@ -21,9 +21,6 @@ pub(crate) struct Values {
     by_use: LinkedHashMap<Key, (Term, Bytes), FxBuildHasher>,
     bytes: usize,
     last_term: Term,
-    /// Trial: 64 KiB for each partition, as before.
-    apart: rustc_hash::FxHashMap<u64, Values>,
-    is_part: bool,
 }
 
 impl Values {
@@ -32,20 +29,12 @@ impl Values {
         self.last_term
     }
 
-    fn part(&mut self, term: Term) -> Option<&mut Self> {
-        (!self.is_part && crate::trial("small"))
-            .then(|| self.apart.entry(term.0).or_insert_with(|| Self { is_part: true, ..Self::default() }))
-    }
-
     /// Keeps a copy, since `value` may be a small part of a large message.
     pub(super) fn insert(&mut self, term: Term, key: Key, value: &[u8]) {
-        if let Some(part) = self.part(term) {
-            return part.insert(term, key, value);
-        }
         self.remove(term, key);
         self.by_use.insert(key, (term, Bytes::copy_from_slice(value)));
         self.bytes += cost(value);
-        while self.bytes > if self.is_part { 64 << 10 } else { BYTES_MAX }
+        while self.bytes > BYTES_MAX
             && let Some((_, (_, oldest))) = self.by_use.pop_front()
         {
             self.bytes -= cost(&oldest);
@@ -53,16 +42,10 @@ impl Values {
     }
 
     pub(super) fn get(&mut self, term: Term, key: Key) -> Option<Bytes> {
-        if let Some(part) = self.part(term) {
-            return part.get(term, key);
-        }
         self.by_use.to_back(&key).filter(|(its, _)| *its == term).map(|(_, value)| value.clone())
     }
 
     pub(super) fn remove(&mut self, term: Term, key: Key) -> Option<Bytes> {
-        if let Some(part) = self.part(term) {
-            return part.remove(term, key);
-        }
         let (its, value) = self.by_use.remove(&key)?;
         self.bytes -= cost(&value);
         (its == term).then_some(value)
