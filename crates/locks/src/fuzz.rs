@@ -92,6 +92,9 @@ pub(crate) fn work(state: &mut State) {
     for recall in state.cache.take_first_recalls() {
         state.cache.answer_first_recall(&mut state.post, recall, Some("value".into()));
     }
+    for key in state.cache.take_offers_due() {
+        state.cache.offer(&mut state.post, key, "value".into());
+    }
     for Job { key, .. } in state.cache.take_jobs() {
         state.cache.downconverted(&mut state.post, key, Some("value".into()));
     }

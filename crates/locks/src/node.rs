@@ -46,7 +46,7 @@ pub(crate) struct Node {
     pub settled: Bell,
     /// Rung while void locks wait to be downconverted.
     pub voids: Bell,
-    /// Rung when a grant has asked for a value.
+    /// Rung when a value is to be offered to its keeper.
     pub offers: Bell,
     /// Rung after messages, views and downconverts.
     progress: Notify,
@@ -155,7 +155,7 @@ impl Node {
         self.rounds.ring_if(|| cache.needs_rounds());
         self.settled.ring_if(|| cache.has_settled_births());
         self.voids.ring_if(|| cache.has_void_backlog());
-        self.offers.ring_if(|| cache.owes_values());
+        self.offers.ring_if(|| cache.has_offers_due());
         if cache.take_has_reclaimed() {
             self.progress.notify_waiters();
         }

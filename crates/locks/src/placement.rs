@@ -28,6 +28,12 @@ use crate::Key;
 /// How many of one creator's serials in a row share a partition.
 const SERIALS_TOGETHER: u32 = 128;
 
+/// Whether both were created in a row, and so share a partition.
+pub(crate) fn are_in_one_run(one: Key, other: Key) -> bool {
+    let run = |key: Key| Some((key.space, key.born?, key.serial / SERIALS_TOGETHER));
+    run(one).is_some() && run(one) == run(other)
+}
+
 /// A share of the keys. One from the network may be out of range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Partition(pub u16);

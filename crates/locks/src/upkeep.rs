@@ -55,16 +55,16 @@ pub(crate) async fn downconvert_void(node: Rc<Node>) {
     }
 }
 
-/// Sends the values that grants have asked for. Runs for as long as the node does.
+/// Offers keepers the values that they lack. Runs for as long as the node does.
 pub(crate) async fn offer_values(node: Rc<Node>) {
     loop {
         node.offers.wait(Duration::ZERO).await;
-        let owed = node.with(|state| state.cache.take_values_owed());
+        let due = node.with(|state| state.cache.take_offers_due());
         sleep(OFFER_DELAY).await;
-        for grants in owed.chunks(DOWNCONVERTS_AT_ONCE) {
-            for &grant in grants {
-                if let Some(value) = node.holder.upgrade().and_then(|holder| holder.value(grant.0)) {
-                    node.with(|state| state.cache.offer(&mut state.post, grant, value));
+        for keys in due.chunks(DOWNCONVERTS_AT_ONCE) {
+            for &key in keys {
+                if let Some(value) = node.holder.upgrade().and_then(|holder| holder.value(key)) {
+                    node.with(|state| state.cache.offer(&mut state.post, key, value));
                 }
             }
             yield_now().await;

@@ -6,6 +6,7 @@ mod age;
 mod bad_sectors;
 mod bystanders;
 mod caching;
+mod cold_lookups;
 mod contents;
 mod famine;
 mod features;

@@ -31,6 +31,7 @@ impl Cache {
             let value = value.filter(|it| lock.entry.is_shared_since_birth() && it.len() <= VALUE_BYTES_MAX);
             lock.release(Pace::Urgent, Some(epoch).zip(value));
         });
+        self.offer_run_of(key);
     }
 
     /// The recalls that wait for that.

@@ -238,7 +238,7 @@ impl Lock<'_> {
         let granted = self.traffic().asking.take_if(|asking| asking.grant.is_some());
         let Some(Asking { request, recall, grant: Some((epoch, mut grant)), .. }) = granted else { return };
         if grant.value.take_if(|value| value.is_empty()).is_some() {
-            self.books.values_owed.push((self.key, request.ticket));
+            self.books.offers_due.push(self.key);
         }
         self.post.stats.grants += 1;
         self.post.stats.values += u64::from(grant.value.is_some());

@@ -11,7 +11,6 @@ use allmend_env::reached;
 use allmend_format::NodeId;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
 use super::replica::Replica;
 use super::table::Holding;
@@ -199,7 +198,9 @@ impl Lock<'_> {
             && let Some(creator) = self.key.born.filter(|creator| *creator != node)
             && self.post.placement.is_member(creator)
         {
-            let has_let_go = self.post.let_go.get(&creator).is_some_and(|marks| marks.cover(self.key));
+            // Nobody sends a value while the creator has the key by birth.
+            let has_let_go = self.post.values.get(self.term, self.key).is_some()
+                || self.post.let_go.get(&creator).is_some_and(|marks| marks.cover(self.key));
             let level = if has_let_go { Level::Shared } else { Level::Exclusive };
             self.replica.apply(self.post, self.key, Change::Set(creator, Ticket::BIRTH, level));
             if has_let_go {
@@ -243,23 +244,23 @@ impl Lock<'_> {
         }
     }
 
-    /// Lowers what the table lists for `node`, unless the release is older than that, and keeps its value.
+    /// Lowers what the table lists for `node`, unless the release is older than that.
     fn release(&mut self, node: NodeId, ticket: Ticket, level: Level, value: Option<(Epoch, Bytes)>) {
-        let Some(holding) = self.replica.table.holding(self.key, node) else { return };
-        let is_offer = holding.owes_value && (holding.ticket, holding.level) == (ticket, level);
-        if !is_offer && (holding.ticket > ticket || holding.level <= level) {
+        let holding = self.replica.table.holding(self.key, node);
+        if level == Level::Shared && holding.is_none_or(|holding| holding.level == level) {
+            return value.into_iter().for_each(|offer| self.take_offer(offer));
+        }
+        let Some(holding) = holding else { return };
+        if holding.ticket > ticket || holding.level <= level {
             return;
-        }
-        if (is_offer || holding.level == Level::Exclusive)
-            && let Some((_, value)) = value.filter(|(epoch, _)| *epoch == self.replica.epoch)
-        {
-            self.post.values.insert(self.term, self.key, &value);
-        }
-        if is_offer {
-            return reached("a reader answered a call for a value");
         }
         if holding.level == Level::Exclusive && holding.ticket != Ticket::BIRTH {
             self.post.last_writers.note(self.key, node);
+        }
+        if holding.level == Level::Exclusive
+            && let Some((_, value)) = value.filter(|(epoch, _)| *epoch == self.replica.epoch)
+        {
+            self.post.values.insert(self.term, self.key, &value);
         }
         self.replica.apply(self.post, self.key, Change::Set(node, holding.ticket, level));
         if level == Level::Nothing {
@@ -267,15 +268,29 @@ impl Lock<'_> {
         }
     }
 
+    /// Keeps a value from a node that goes on reading, unless the view or the detour has changed since (see `cache::offers`).
+    fn take_offer(&mut self, (made_in, value): (Epoch, Bytes)) {
+        if made_in == self.post.epoch(self.post.placement.partition_of(self.key)) {
+            reached("a keeper took an offered value");
+            self.post.values.insert(self.term, self.key, &value);
+        }
+    }
+
     /// Drops an entry that says less than none would. A creator that was listed unasked sends no release. One that is silent
-    /// stays, since it could not be asked again, and would count as a writer.
+    /// stays, since it could not be asked again, and would count as a writer. So does one that a writer has passed, until it
+    /// has answered: a value that it sent before may still be on its way, and would be taken if it were listed anew.
     fn unlist_lone_creator(&mut self) {
-        if let [Holding { node, ticket: Ticket::BIRTH, level: Level::Shared, .. }] = *self.holdings()
+        if let [Holding { node, ticket: Ticket::BIRTH, level: Level::Shared, was_passed, .. }] =
+            *self.holdings()
             && self.key.born == Some(node)
             && self.post.placement.is_responsive(node)
             && self.queue.waiters.is_empty()
         {
-            self.replica.apply(self.post, self.key, Change::Set(node, Ticket::BIRTH, Level::Nothing));
+            if was_passed {
+                self.replica.tell(self.post, node, self.key, ToHolder::Audit(Ticket::BIRTH, Level::Shared));
+            } else {
+                self.replica.apply(self.post, self.key, Change::Set(node, Ticket::BIRTH, Level::Nothing));
+            }
         }
     }
 
@@ -380,8 +395,8 @@ impl Lock<'_> {
         let recall =
             self.recall_for_next().filter(|recall| recall.keep < mode.into() && recall.urge > Urge::IfIdle);
         grantees.iter_mut().for_each(|grantee| grantee.recall = recall);
-        let owes_value = mode == Mode::Shared && value.as_ref().is_some_and(Bytes::is_empty);
-        let nodes: SmallVec<[_; 1]> = grantees.iter().map(|grantee| grantee.node).collect();
+        let nodes: Vec<_> =
+            grantees.iter().filter(|_| recall.is_some()).map(|grantee| grantee.node).collect();
         let pinned_elsewhere = match mode {
             Mode::Shared => {
                 lingering::may_have_had_writer(&self.replica.table, self.key, &self.post.placement)
@@ -390,25 +405,26 @@ impl Lock<'_> {
                 pinners(self.holdings(), grantees[0].node, &self.post.placement).next().is_some()
             }
         };
-        let is_passed = |holding: &&Holding| {
-            holding.node != grantees[0].node
+        let mut void_readers = Vec::new();
+        for holding in self.replica.table.holdings_mut(self.key) {
+            if holding.node != grantees[0].node
                 && holding.level > mode.tolerates()
                 && self.post.placement.may_be_alive(holding.node)
-        };
-        let void_readers = self.holdings().iter().filter(is_passed).map(|holding| holding.node).collect();
+            {
+                holding.was_passed = true;
+                void_readers.push(holding.node);
+            }
+        }
         self.replica.apply(
             self.post,
             self.key,
             Change::Grant(Grant { mode, pinned_elsewhere, void_readers, value }, grantees),
         );
-        for holding in self.replica.table.holdings_mut(self.key) {
-            if nodes.contains(&holding.node) {
-                (holding.recalled, holding.owes_value) = (recall, owes_value);
-            } else if mode == Mode::Exclusive {
-                // A void reader has been passed, and what it has read will be stale.
-                holding.owes_value = false;
-            }
-        }
+        let holdings = self.replica.table.holdings_mut(self.key);
+        holdings
+            .iter_mut()
+            .filter(|holding| nodes.contains(&holding.node))
+            .for_each(|held| held.recalled = recall);
     }
 
     /// Answers the requests that would rather not wait.

@@ -23,7 +23,8 @@ use crate::farm::{Farm, Node, Use, key, messages, ms, until};
 const DIRECTORY: Key = Key { space: 0, id: 0, serial: 0, born: None };
 
 /// A campaign of the usual size takes each of these paths.
-const PATHS: [&str; 19] = [
+const PATHS: [&str; 20] = [
+    "a keeper took an offered value",
     "a partition took a detour",
     "a slow keeper was merely busy",
     "a lock became void before its caller had it",

@@ -220,6 +220,10 @@ impl Holder for Node {
         if self.farm.downgrades.get() { WhenIdle::Downgrade } else { WhenIdle::Keep }
     }
 
+    fn value(&self, key: Key) -> Option<Bytes> {
+        self.farm.truth.borrow().value(self.id, key)
+    }
+
     fn downconvert(
         self: Rc<Self>,
         key: Key,

@@ -65,6 +65,51 @@ fn a_writer_asked_back_by_a_reader_keeps_reading_and_sends_its_value_along() {
 }
 
 #[test]
+fn a_writer_that_downgrades_unasked_leaves_its_value_with_the_keeper() {
+    story(4, async |farm, nodes| {
+        farm.downgrades.set(true);
+        nodes[0].touch(key(1), Exclusive).await;
+        calm().await;
+        nodes[1].touch(key(1), Shared).await;
+        assert_eq!((sent(nodes, "recall"), nodes[1].locks.stats().values), (0, 1));
+    });
+}
+
+#[test]
+fn a_value_that_nobody_has_left_is_got_from_the_second_reader_and_a_lone_one_sends_nothing() {
+    story(6, async |_, nodes| {
+        calm().await;
+        for (place, reader) in nodes.iter().enumerate() {
+            reader.touch(key(1), Shared).await;
+            sleep(ms(200)).await;
+            assert_eq!(
+                (reader.sent("release"), reader.locks.stats().values),
+                ((place == 1).into(), (place > 1).into())
+            );
+        }
+    });
+}
+
+#[test]
+fn a_creator_is_recalled_once_for_the_idle_keys_that_it_made_in_a_row() {
+    story(4, async |farm, nodes| {
+        farm.downgrades.set(true);
+        let file = |serial| born(&nodes[0], serial);
+        for key in (0..100).map(file) {
+            nodes[0].run(async move |node| drop(node.enter(node.locks.create(key)))).await;
+        }
+        calm().await;
+        for serial in 0..100 {
+            nodes[1].touch(file(serial), Shared).await;
+            sleep(ms(200)).await;
+        }
+        assert_eq!((sent(nodes, "recall"), nodes[1].locks.stats().values), (1, 100));
+        nodes[2].touch(file(50), Exclusive).await;
+        assert_eq!([0, 1].map(|it| nodes[it].locks.holds(file(50))), [None; 2]);
+    });
+}
+
+#[test]
 fn readers_recall_a_creator_only_for_what_it_may_still_have_and_writers_for_everything() {
     story(3, async |farm, nodes| {
         farm.cached_max.set(64);

@@ -102,6 +102,11 @@ impl Truth {
         remove_one(&mut self.things.get_mut(&guard.key()).unwrap().guards, (node, guard.mode()));
     }
 
+    /// The number that `node` has cached, however stale.
+    pub fn value(&self, node: NodeId, key: Key) -> Option<Bytes> {
+        Some(Bytes::copy_from_slice(&self.things.get(&key)?.copies.get(&node)?.number.to_le_bytes()))
+    }
+
     pub fn downconvert(&mut self, node: NodeId, key: Key, keep: Option<Mode>) -> Option<Bytes> {
         let thing = self.things.get_mut(&key)?;
         let in_use = thing.guards.iter().any(|&(user, mode)| user == node && Some(mode) > keep);
@@ -110,11 +115,11 @@ impl Truth {
         if std::mem::take(&mut copy.dirty) {
             thing.home = copy.number;
         }
-        let value = Bytes::copy_from_slice(&copy.number.to_le_bytes());
+        let value = self.value(node, key);
         if keep.is_none() {
-            thing.copies.remove(&node);
+            self.things.get_mut(&key)?.copies.remove(&node);
         }
-        Some(value)
+        value
     }
 
     pub fn fence(&mut self, node: NodeId) {
