@@ -39,6 +39,11 @@ impl Guard {
         self.node.with(|state| state.cache.take_value(self.key))
     }
 
+    /// Whether the keeper lacks a value, and has asked this node for [one](crate::Holder::value).
+    pub fn is_asked_for_value(&self) -> bool {
+        self.node.with(|state| state.cache.is_offered(self.key))
+    }
+
     /// Whether another node is known to be waiting for the lock.
     pub fn is_wanted(&self) -> bool {
         self.node.with(|state| state.cache.is_wanted(self.key))

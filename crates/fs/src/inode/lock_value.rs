@@ -1,7 +1,9 @@
 //! The value that goes along with a file's lock, and spares the next holder its reads and questions.
 
 use std::ops::ControlFlow;
+use std::rc::Rc;
 
+use allmend_env as env;
 use allmend_format::inode::{FileKind, Time};
 use allmend_format::item::{CONTENT, DirEntry};
 use allmend_format::{BLOCK_BYTES, Block, BlockKind, FileId, SealKey};
@@ -13,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::load::CONTENDED;
 use super::tree::Tree;
 use super::{Inode, InodeCache, Name, age};
-use crate::peers;
+use crate::{Lock, peers};
 
 /// How many directories of a trail are fetched ahead.
 const TRAIL_MAX: usize = 8;
@@ -25,11 +27,18 @@ const BRANCHES_MAX: u64 = 32;
 const END_OF_BLOCKS: [u8; 4] = [1, 0, 0, 0];
 
 /// A subdirectory that has a trail, as it was when its parent's value was packed.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Branch {
     dir: FileId,
     changed: (i64, u32),
     trail: Vec<FileId>,
+}
+
+impl Branch {
+    fn new(inode: &Block, trail: Vec<FileId>) -> Self {
+        let changed = inode.inode().changed;
+        Self { dir: inode.owner().as_file(), changed: (changed.seconds(), changed.nanos()), trail }
+    }
 }
 
 impl Inode {
@@ -51,7 +60,7 @@ impl InodeCache {
         let key = self.superblock.seal_key;
         append_without_gap(&inode.block(), key, &mut value);
         inode.recent_nodes.borrow().iter().for_each(|node| append_without_gap(node, key, &mut value));
-        if let Some(branches) = self.branches(inode.block()).map(|it| peers::encode(&it))
+        if let Some(branches) = self.branches(inode).map(|it| peers::encode(&it))
             && value.len() + END_OF_BLOCKS.len() + branches.len() <= VALUE_BYTES_MAX
         {
             value.extend(END_OF_BLOCKS.into_iter().chain(branches));
@@ -77,8 +86,59 @@ impl InodeCache {
         Some((inode, notes, branches.unwrap_or_default()))
     }
 
-    /// The branches of the small directory whose inode is `block`, if this node has any in memory.
-    fn branches(&self, block: Block) -> Option<Vec<Branch>> {
+    /// The branches of the small directory `dir`, if this node has any in memory, or has been told of them.
+    fn branches(&self, dir: &Inode) -> Option<Vec<Branch>> {
+        let branch = |file: FileId| {
+            let block = self.inodes.borrow().get(&file).map(|inode| inode.block());
+            let here = block.map(|block| Branch::new(&block, self.trail(block.clone())));
+            let told = dir.branches.borrow().iter().find(|it| it.dir == file).cloned();
+            told.into_iter().chain(here).max_by_key(|it| it.trail.len()).filter(|it| !it.trail.is_empty())
+        };
+        let branches = Vec::from_iter(self.subdirectories(dir.block())?.into_iter().filter_map(branch));
+        Some(branches).filter(|branches| !branches.is_empty())
+    }
+
+    /// Finds the branches of `dir` on the disk, for the value that its keeper has asked for. They are only hints, so this takes no
+    /// lock, and no change of a directory that the node never uses can wait for it.
+    pub(super) fn scout_branches(&self, dir: &Rc<Inode>) {
+        let Some(subdirectories) = self.subdirectories(dir.block()) else { return };
+        let (cache, dir) = (self.namespace(), dir.clone());
+        env::spawn(async move {
+            let Some(_turn) = cache.background_turn() else { return };
+            let (mut branches, mut ends) = (Vec::new(), Vec::new());
+            for block in cache.peek_at(&subdirectories).await.into_iter().flatten() {
+                branches.push(Branch::new(&block, Vec::new()));
+                ends.push(Some(block));
+            }
+            for _ in 0..TRAIL_MAX {
+                // A key's creator must be known to whoever asks for it, and only `dir` has been read under a lock.
+                let step = |(end, branch): (Option<Block>, &Branch)| {
+                    cache.only_subdirectory(end?).filter(|next| next.creator() == branch.dir.creator())
+                };
+                let steps = Vec::from_iter(ends.into_iter().zip(&branches).map(step));
+                branches.iter_mut().zip(&steps).for_each(|(branch, step)| branch.trail.extend(*step));
+                ends = cache.peek_at(&steps).await;
+            }
+            branches.retain(|branch| !branch.trail.is_empty());
+            if !branches.is_empty() {
+                env::reached("a directory's branches were found on the disk");
+                dir.branches.replace(branches);
+                cache.locks.offer_value(Lock::File(dir.id).key());
+            }
+        });
+    }
+
+    /// The inodes of those `files` that are given, as the disk has them. Any may be stale.
+    async fn peek_at(&self, files: &[impl Copy + Into<Option<FileId>>]) -> Vec<Option<Block>> {
+        let files = || files.iter().map(|file| (*file).into().filter(|file| self.is_plausible(*file)));
+        let blocks = self.read_scattered(files().flatten().map(FileId::block).collect()).await;
+        let inode =
+            |file: FileId| blocks.get(&file.block()).filter(|it| it.is(BlockKind::Inode, file)).cloned();
+        files().map(|file| inode(file?)).collect()
+    }
+
+    /// The subdirectories of the directory whose inode is `block`, if it is small and has some among other entries.
+    fn subdirectories(&self, block: Block) -> Option<Vec<FileId>> {
         let fields = block.inode();
         if fields.kind() != FileKind::Directory
             || !(2..=BRANCHES_MAX).contains(&fields.size.get())
@@ -87,18 +147,13 @@ impl InodeCache {
         {
             return None;
         }
-        let mut branches = Vec::new();
+        let mut subdirectories = Vec::new();
         let add = |_, value: &[u8]| {
-            let dir = DirEntry::decode(value)?.file;
-            if let Some(block) = self.inodes.borrow().get(&dir).map(|inode| inode.block()) {
-                let changed = (block.inode().changed.seconds(), block.inode().changed.nanos());
-                branches.push(Branch { dir, changed, trail: self.trail(block) });
-            }
+            subdirectories.extend(Some(DirEntry::decode(value)?.file).filter(|file| file.is_directory()));
             Ok(ControlFlow::<()>::Continue(()))
         };
         Tree::new(self, block).scan(CONTENT, add).now_or_never()?.ok()?;
-        branches.retain(|branch| !branch.trail.is_empty());
-        Some(branches).filter(|branches| !branches.is_empty())
+        Some(subdirectories)
     }
 
     /// The trail below the directory whose inode is `block`, as far as this node has it in memory.

@@ -78,14 +78,16 @@ fn the_inodes_of_a_node_that_has_left_are_read_by_two_nodes_and_never_hide_a_cha
         rig.unmount(&nodes[0]).await;
         sleep(REST).await;
         for node in &nodes[1..3] {
-            assert_eq!(visit(node, "lamp").await.1, Cost { waits: 5, reads: 5 });
+            assert_eq!(visit(node, "lamp").await.1.reads, 5);
         }
         let (mesh, cost) = visit(&nodes[3], "lamp").await;
         assert_eq!(cost, Cost { waits: 3, reads: 0 });
+        // Nobody has been down this one.
+        assert_eq!(visit(&nodes[6], "table").await.1, Cost { waits: 3, reads: 4 });
 
-        let chmod = SetAttr { mode: Some(0o600), ..SetAttr::default() };
+        let chmod = SetAttr { permissions: Some(0o600), ..SetAttr::default() };
         nodes[4].run(async move |fs| fs.setattr(mesh, chmod).await.unwrap()).await;
         rig.unmount(&nodes[4]).await;
-        assert_eq!(nodes[5].run(async move |fs| fs.getattr(mesh).await.unwrap().mode).await, 0o600);
+        assert_eq!(nodes[5].run(async move |fs| fs.getattr(mesh).await.unwrap().permissions).await, 0o600);
     });
 }

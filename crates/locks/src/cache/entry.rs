@@ -39,8 +39,8 @@ pub(super) struct Entry {
     pub pinned_elsewhere: bool,
     /// What came with the grant, until a guard takes it.
     pub value: Option<Bytes>,
-    /// Whether its creator has offered the value unasked.
-    pub was_offered: bool,
+    /// Whether its grant has asked for the value, or its creator has offered that unasked.
+    pub is_offered: bool,
     pub sticky: bool,
     /// The epoch of the keepers that were told of the sticky mark.
     pub sticky_told: Option<Epoch>,

@@ -237,9 +237,8 @@ impl Lock<'_> {
         }
         let granted = self.traffic().asking.take_if(|asking| asking.grant.is_some());
         let Some(Asking { request, recall, grant: Some((epoch, mut grant)), .. }) = granted else { return };
-        if grant.value.take_if(|value| value.is_empty()).is_some() {
-            self.books.offers_due.push(self.key);
-        }
+        self.entry.is_offered = grant.value.take_if(|value| value.is_empty()).is_some();
+        self.books.offers_due.extend(self.entry.is_offered.then_some(self.key));
         self.post.stats.grants += 1;
         self.post.stats.values += u64::from(grant.value.is_some());
         self.set_level(grant.mode.into());

@@ -25,6 +25,14 @@ impl Cache {
         std::mem::take(&mut self.books.offers_due)
     }
 
+    pub(crate) fn is_offered(&mut self, key: Key) -> bool {
+        self.entry(key).is_some_and(|entry| entry.is_offered)
+    }
+
+    pub(crate) fn offer_again(&mut self, key: Key) {
+        self.books.offers_due.push(key);
+    }
+
     /// Makes an offer due for each key that was created in one run with `recalled`, and that no keeper has heard of.
     pub(super) fn offer_run_of(&mut self, recalled: Key) {
         let partition = Partition::of(recalled, self.shards.len());
@@ -32,7 +40,7 @@ impl Cache {
             if are_in_one_run(*key, recalled)
                 && entry.is_shared_since_birth()
                 && !entry.known_to_keepers
-                && !std::mem::replace(&mut entry.was_offered, true)
+                && !std::mem::replace(&mut entry.is_offered, true)
             {
                 self.books.offers_due.push(*key);
             }

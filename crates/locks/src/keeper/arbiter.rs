@@ -276,17 +276,17 @@ impl Lock<'_> {
         }
     }
 
-    /// Drops an entry that says less than none would. A creator that was listed unasked sends no release. One that is silent
-    /// stays, since it could not be asked again, and would count as a writer. So does one that a writer has passed, until it
-    /// has answered: a value that it sent before may still be on its way, and would be taken if it were listed anew.
+    /// Drops an entry that says less than none would. A creator that was listed unasked sends no release.
+    ///
+    /// One that is silent stays, since it could not be asked again, and would count as a writer. So does one that a writer has
+    /// passed: a value that it sent before may be on its way, and would be taken if it were listed anew. Both are told so.
     fn unlist_lone_creator(&mut self) {
         if let [Holding { node, ticket: Ticket::BIRTH, level: Level::Shared, was_passed, .. }] =
             *self.holdings()
             && self.key.born == Some(node)
-            && self.post.placement.is_responsive(node)
             && self.queue.waiters.is_empty()
         {
-            if was_passed {
+            if was_passed || !self.post.placement.is_responsive(node) {
                 self.replica.tell(self.post, node, self.key, ToHolder::Audit(Ticket::BIRTH, Level::Shared));
             } else {
                 self.replica.apply(self.post, self.key, Change::Set(node, Ticket::BIRTH, Level::Nothing));
