@@ -30,4 +30,4 @@ Trails take a sixth off the tail. Keeping locks together was expected to save a 
 subdirectory held that for good. So a trail is followed only from a directory that is being read and has not changed for 3 s, takes no lock that is in
 use, and is given back after 100 ms if nothing has entered it, or [later on a crowded farm](the-farms-tail.md#a-backlog-feeds-itself).
 
-The ids travel with the lock, so they are lost when all nodes unmount. A trail is then found a step at a time, which overlaps the kernel's lookups but not the locks.
+The ids travel with the lock, so they are lost when all nodes unmount. A trail is then found a step at a time, which overlaps the kernel's lookups but not the locks. [Readers have since come to make up for that](cold-lookups.md).

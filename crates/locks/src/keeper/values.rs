@@ -174,6 +174,19 @@ mod tests {
     }
 
     #[test]
+    fn a_creator_that_was_silent_when_its_last_reader_went_is_told_that_it_is_listed() {
+        let mut keeper = Keeper::new();
+        keeper.gets_value_of_creator(keeper.route());
+        keeper.is_asked(Mode::Shared);
+        keeper.granted();
+        keeper.sees([Active, Suspect, Leaving, Leaving]);
+        keeper.is_released();
+        let audit = ToHolder::Audit(Ticket::BIRTH, Level::Shared);
+        let told = message::encode(&Message::ToHolder(KEY, Epoch { view: 1, detour: 0 }, audit));
+        assert_eq!(keeper.state.post.take_urgent(), [(CREATOR, told)]);
+    }
+
+    #[test]
     fn a_keeper_that_has_its_partition_again_has_no_values_for_it() {
         let mut keeper = Keeper::new();
         keeper.gets_value_of_creator(keeper.route());

@@ -2,7 +2,8 @@
 //!
 //! Whoever enters the first is all but sure to want the rest, and would wait for their locks one after
 //! another. The node that made them knows the whole trail, and sends it along with the first one's lock, and with that of a
-//! small directory above. From there all of it takes the messages of one lock. Otherwise it is found a step at a time.
+//! small directory above. So does a reader that is asked for that lock's value. From there all of it takes the messages of one
+//! lock. Otherwise it is found a step at a time.
 
 use std::rc::Rc;
 use std::time::Duration;
