@@ -11,7 +11,7 @@ Fixed. It has been shown in a model and on the keeper's state machine, and never
 3. The creator is trusted again. The writer gives the lock up, which leaves the creator alone in the table, so the keeper drops that row.
 4. Another reader comes. The keeper lists the creator as exclusive anew, and the old answer arrives. It is of the same epoch, and its sender is listed as exclusive, so its inode goes to every reader.
 
-One connection must stand still from before the lease ends until after the node is back, and the partition must keep its keepers. The campaigns' slow links hold a message for 0.15 s at most.
+One connection must stand still from before the lease ends until after the node is back, and the partition must keep its keepers. No campaign had met that.
 
 ## Cause
 

@@ -74,7 +74,7 @@ Each row includes those above it.
 | **A reader that is asked finds a small directory's trails on the disk,** without locks | | | | 5,043 | 4,777 | 384 |
 
 The last two were measured together. The first of them needs a creator, and the second acts only where no value was left.
-That leaves 1,016 and 1,101 rounds, where the rules need about 1,016. The right-hand case is the usual one on a farm, and no workload of the bench has it.
+That leaves 1,016 rounds of 1,373, none of them for a trail, and 1,101 of 1,673. The right-hand case is the usual one on a farm, and no workload of the bench has it.
 
 **None of this takes a lock that was not taken before,** or adds a kind of message. [The locks' page](../../crates/locks/README.md#why-it-is-right) has the argument, and `tools/models/check-values` checks it. That found [an older hole](../bugs/a-late-answer-of-a-creator-gave-a-stale-inode.md).
 
