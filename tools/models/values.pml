@@ -12,7 +12,7 @@
  *   -DNO_ROUTE  an offer counts in a later view than its own
  *   -DNO_VOID   a void lock's value is sent
  *   -DNO_TERM   a keeper that has the partition again uses the values that it had before
- *   -DNO_STAY   a creator that a writer has passed is dropped from the table without having said anything
+ *   -DNO_STAY   a creator that is left alone in the table is dropped from it without its release
  */
 
 #define VIEWS 6
@@ -32,7 +32,6 @@ mtype row = SHARED;
 #else
 mtype row = UNLISTED;
 #endif
-bool was_passed;
 
 /* The keeper. `epoch` is 0 while its grants do not arrive. */
 byte keeper_view = 1, epoch = 1, value = NONE;
@@ -84,11 +83,6 @@ end:
     od
 }
 
-inline write() {
-    written = 1;
-    was_passed = was_passed || row == SHARED
-}
-
 active proctype Keeper() {
     mtype kind;
     byte view, named;
@@ -98,9 +92,9 @@ end:
 
     /* Another keeper takes over, lets a writer in, and is replaced by this one. */
     :: d_step { is_away[newest] && epoch != 0 -> epoch = 0 }
-    :: d_step { is_away[newest] && epoch == 0 && (row == RELEASED || row == SHARED && is_void[newest]) -> write() }
+    :: d_step { is_away[newest] && epoch == 0 && (row == RELEASED || row == SHARED && is_void[newest]) -> written = 1 }
     :: d_step { !is_away[newest] && epoch == 0 ->
-                keeper_view = newest; epoch = newest; was_passed = false;
+                keeper_view = newest; epoch = newest;
 #ifndef NO_TERM
                 value = NONE
 #endif
@@ -110,7 +104,7 @@ end:
                 to_keeper ? kind, view, named;
                 keeper_view = (keeper_view < view -> view : keeper_view);
                 if
-                :: kind == RELEASE -> row = RELEASED; was_passed = false
+                :: kind == RELEASE -> row = RELEASED
                 :: kind == VALUE && row == EXCLUSIVE -> row = SHARED; value = (named == epoch -> 0 : value)
 #ifdef NO_ROUTE
                 :: kind == VALUE && row != EXCLUSIVE -> value = 0
@@ -122,19 +116,17 @@ end:
        }
 
 #ifndef READER
-    /* A request lists the creator, a watermark lowers it, and it is dropped when the last of the others has gone. */
+    /* A request lists the creator, and a watermark lowers it. */
     :: d_step { epoch != 0 && row == UNLISTED -> row = (value == NONE -> EXCLUSIVE : SHARED) }
     :: d_step { epoch != 0 && row == EXCLUSIVE && recalled_in != epoch -> recalled_in = epoch }
     :: d_step { epoch != 0 && row == EXCLUSIVE && is_void[keeper_view] -> row = SHARED }
     :: d_step { epoch != 0 && row == RELEASED -> row = UNLISTED }
 #ifdef NO_STAY
     :: d_step { epoch != 0 && row == SHARED && !is_void[keeper_view] -> row = UNLISTED }
-#else
-    :: d_step { epoch != 0 && row == SHARED && !is_void[keeper_view] && !was_passed -> row = UNLISTED }
 #endif
 #endif
 
-    :: d_step { epoch != 0 && (row == RELEASED || row == SHARED && is_void[keeper_view]) -> write(); value = NONE }
+    :: d_step { epoch != 0 && (row == RELEASED || row == SHARED && is_void[keeper_view]) -> written = 1; value = NONE }
     :: d_step { epoch != 0 && (row == RELEASED || row == SHARED) && value != NONE -> assert(value == written) }
     od
 }

@@ -18,10 +18,10 @@ use super::values::Term;
 use crate::key::{Key, Level, Mode};
 use crate::lingering;
 use crate::message::{
-    Change, Epoch, Grant, Grantee, Obstacle, Recall, Request, Ticket, ToHolder, ToKeeper, Urge,
+    Change, Epoch, Grant, Grantee, Message, Obstacle, Recall, Request, Ticket, ToHolder, ToKeeper, Urge,
 };
 use crate::placement::Placement;
-use crate::post::Post;
+use crate::post::{Pace, Post};
 
 /// How often a request lets a later one go first.
 const PASSED_MAX: u8 = 8;
@@ -192,9 +192,9 @@ impl Lock<'_> {
             }
             return;
         }
-        // A key that the table does not list may still be with its creator, who took it without telling
-        // anyone.
-        if self.holdings().is_empty()
+        // A key that the table lists for no member may still be with its creator, who took it without telling anyone. Rows of
+        // the dead say nothing of that: each keeper has its own, by the deaths that it has seen.
+        if !self.holdings().iter().any(|holding| self.post.placement.is_member(holding.node))
             && let Some(creator) = self.key.born.filter(|creator| *creator != node)
             && self.post.placement.is_member(creator)
         {
@@ -264,7 +264,7 @@ impl Lock<'_> {
         }
         self.replica.apply(self.post, self.key, Change::Set(node, holding.ticket, level));
         if level == Level::Nothing {
-            self.unlist_lone_creator();
+            self.audit_lone_creator();
         }
     }
 
@@ -276,21 +276,16 @@ impl Lock<'_> {
         }
     }
 
-    /// Drops an entry that says less than none would. A creator that was listed unasked sends no release.
+    /// Tells a creator that is left alone in the table that it is listed. One that was listed unasked would send no release.
     ///
-    /// One that is silent stays, since it could not be asked again, and would count as a writer. So does one that a writer has
-    /// passed: a value that it sent before may be on its way, and would be taken if it were listed anew. Both are told so.
-    fn unlist_lone_creator(&mut self) {
-        if let [Holding { node, ticket: Ticket::BIRTH, level: Level::Shared, was_passed, .. }] =
-            *self.holdings()
-            && self.key.born == Some(node)
+    /// Only that release may end its row. A keeper of an earlier version takes a dead node's row for proof that the creator has
+    /// none to lose. And a value that the creator sent before a writer passed it would be taken if it were listed anew.
+    fn audit_lone_creator(&mut self) {
+        if let [Holding { node, ticket: Ticket::BIRTH, level: Level::Shared, .. }] = *self.holdings()
             && self.queue.waiters.is_empty()
         {
-            if was_passed || !self.post.placement.is_responsive(node) {
-                self.replica.tell(self.post, node, self.key, ToHolder::Audit(Ticket::BIRTH, Level::Shared));
-            } else {
-                self.replica.apply(self.post, self.key, Change::Set(node, Ticket::BIRTH, Level::Nothing));
-            }
+            let audit = ToHolder::Audit(Ticket::BIRTH, Level::Shared);
+            self.post.send(node, Pace::Lazy, Message::ToHolder(self.key, self.replica.epoch, audit));
         }
     }
 
@@ -405,16 +400,12 @@ impl Lock<'_> {
                 pinners(self.holdings(), grantees[0].node, &self.post.placement).next().is_some()
             }
         };
-        let mut void_readers = Vec::new();
-        for holding in self.replica.table.holdings_mut(self.key) {
-            if holding.node != grantees[0].node
+        let is_passed = |holding: &&Holding| {
+            holding.node != grantees[0].node
                 && holding.level > mode.tolerates()
                 && self.post.placement.may_be_alive(holding.node)
-            {
-                holding.was_passed = true;
-                void_readers.push(holding.node);
-            }
-        }
+        };
+        let void_readers = self.holdings().iter().filter(is_passed).map(|holding| holding.node).collect();
         self.replica.apply(
             self.post,
             self.key,

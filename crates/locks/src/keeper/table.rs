@@ -20,8 +20,6 @@ pub(crate) struct Holding {
     pub level: Level,
     /// What the first keeper has last asked of it. Not copied: a successor asks again.
     pub recalled: Option<Recall>,
-    /// Whether a writer has passed it as a void reader. Not copied either: a successor takes no value from before its time.
-    pub was_passed: bool,
 }
 
 #[derive(Default)]
@@ -75,7 +73,7 @@ impl Table {
             holdings.swap_remove(index);
         }
         if level > Level::Nothing {
-            holdings.push(Holding { node, ticket, level, recalled: None, was_passed: false });
+            holdings.push(Holding { node, ticket, level, recalled: None });
         } else if holdings.is_empty() {
             self.0.remove(&key);
         }

@@ -59,13 +59,14 @@ fn cost(value: &[u8]) -> usize {
 #[cfg(test)]
 mod tests {
     use allmend_cluster::Standing::{self, Active, Leaving, Suspect, Void};
+    use allmend_cluster::{Member, View};
     use allmend_format::NodeId;
 
     use super::*;
     use crate::births::Births;
     use crate::fuzz::{NODES, adopt, work};
     use crate::key::{Level, Mode};
-    use crate::message::{self, Epoch, Message, Request, Ticket, ToHolder, ToKeeper, Urge};
+    use crate::message::{self, Change, Epoch, Message, Request, Ticket, ToHolder, ToKeeper, Urge};
     use crate::placement::Partition;
     use crate::state::State;
 
@@ -181,9 +182,25 @@ mod tests {
         keeper.granted();
         keeper.sees([Active, Suspect, Leaving, Leaving]);
         keeper.is_released();
+        keeper.state.post.tick();
         let audit = ToHolder::Audit(Ticket::BIRTH, Level::Shared);
         let told = message::encode(&Message::ToHolder(KEY, Epoch { view: 1, detour: 0 }, audit));
         assert_eq!(keeper.state.post.take_urgent(), [(CREATOR, told)]);
+    }
+
+    #[test]
+    fn a_table_that_lists_only_a_dead_node_leaves_the_key_with_its_creator() {
+        // An earlier version's first keeper, which had not seen that death, has dropped the creator's row.
+        let mut keeper = Keeper::new();
+        let member = |(node, standing)| Member { node, standing, traits: Default::default() };
+        let members = NODES.into_iter().zip([Active, Leaving, Leaving]).map(member).collect();
+        keeper.state.adopt(&View { number: 2, members, retained: vec![NODES[3]], ..View::default() });
+        let row = Change::Set(NODES[3], Ticket(1), Level::Shared);
+        keeper
+            .state
+            .receive(OTHER, &message::encode(&Message::Change(KEY, Epoch { view: 1, detour: 0 }, row)));
+        keeper.is_asked(Mode::Exclusive);
+        assert_eq!(Vec::from_iter(keeper.state.post.take_urgent().into_iter().map(|(to, _)| to)), [CREATOR]);
     }
 
     #[test]

@@ -60,6 +60,8 @@ pub struct Farm {
     pub work_max: Cell<Duration>,
     /// Over how many racks the hosts are spread, if they name any.
     pub racks: Cell<usize>,
+    /// Whether nodes mount as ones that rejoin, so that their rows outlast them.
+    pub rejoins: Cell<bool>,
 }
 
 impl Farm {
@@ -79,6 +81,7 @@ impl Farm {
             downgrades: false.into(),
             work_max: Duration::from_micros(300).into(),
             racks: 0.into(),
+            rejoins: false.into(),
         })
     }
 
@@ -99,8 +102,12 @@ impl Farm {
         let farm = self.clone();
         host.spawn(async move {
             let disk = allmend_iscsi::connect(&farm.disk.url(), Options::default()).await.ok()?;
-            let config =
-                allmend_cluster::Config { name: host.name(), rack: farm.rack_of(host), ..Default::default() };
+            let config = allmend_cluster::Config {
+                name: host.name(),
+                rack: farm.rack_of(host),
+                rejoins: farm.rejoins.get(),
+                ..Default::default()
+            };
             let cluster = Cluster::join(disk, farm.superblock.clone(), config, farm.replay()).await.ok()?;
             let config = Config { cached_max: farm.cached_max.get() };
             let node = Rc::new_cyclic(|node: &Weak<Node>| Node {

@@ -152,3 +152,36 @@ fn a_dead_reader_leaves_no_row_of_a_creator_that_had_let_go() {
         assert_eq!(nodes[1..].iter().map(|node| node.locks.stats().kept).sum::<usize>(), 0);
     });
 }
+
+#[test]
+fn a_creator_is_recalled_though_some_keepers_remember_a_dead_reader_and_others_do_not() {
+    story(5, async |farm, nodes| {
+        farm.downgrades.set(true);
+        farm.rejoins.set(true);
+        let [creator, reader, writer, ..] = nodes else { unreachable!() };
+        let doomed = farm.mount(Farm::host(5)).await.unwrap();
+        let keys = Vec::from_iter((0..60).map(|run| born(creator, run * 128)));
+        for key in keys.clone() {
+            create(creator, key).await;
+            doomed.touch(key, Shared).await;
+            reader.touch(key, Shared).await;
+        }
+        doomed.host.kill();
+        farm.settle(nodes).await;
+        until(|| creator.cluster.view().retained.is_empty() && creator.cluster.view().lingering.is_empty())
+            .await;
+
+        // It has not seen that death, so its copies have no row of the dead.
+        let newcomer = farm.mount(Farm::host(6)).await.unwrap();
+        farm.settle(&[nodes, std::slice::from_ref(&newcomer)].concat()).await;
+        keys.iter().for_each(|key| reader.locks.forget(*key));
+        sleep(ms(2000)).await;
+        newcomer.run(async |node| node.leave().await).await;
+        farm.settle(nodes).await;
+
+        for key in keys {
+            writer.touch(key, Exclusive).await;
+            assert_eq!(creator.locks.holds(key), None);
+        }
+    });
+}
