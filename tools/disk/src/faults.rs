@@ -70,6 +70,8 @@ pub struct Faults {
     pub read_error_rate: f64,
     /// Writes that fail, having perhaps landed in part.
     pub write_error_rate: f64,
+    /// Writes of which only the first half of the sectors land. They are answered GOOD, with the rest as their residual.
+    pub short_write_rate: f64,
     /// The sense of failed reads and writes, in place of MEDIUM ERROR: key, code and qualifier. LIO's is 0x020800.
     pub error_sense: Option<u32>,
     /// The disk says that it has no FUA. A write that fails is acknowledged, and its session's next flush tells of it.
@@ -88,6 +90,9 @@ pub struct Faults {
     // Off, since a recovery may then take 3 minutes. Turn it on to test that wait. See
     // `journal/bugs/refused-reset-stops-the-farm.md`.
     pub refuses_resets: bool,
+    /// The disk does not say whether it has that. Nor does it whenever it says that it is LIO.
+    // Off, since each lone mount then resets it. Turn it on to test that trial.
+    pub lists_no_task_management: bool,
     /// PREEMPT AND ABORT is answered as a command that the disk does not have.
     // Off, since no node can then be fenced. Turn it on to test that such a disk is refused. See
     // `journal/bugs/mkfs-takes-disk-that-cannot-preempt.md`.
@@ -163,6 +168,14 @@ pub struct Faults {
     // Off, since no correct array does that. Turn it on to test what nodes do about it. See
     // `journal/bugs/two-nodes-took-one-slot-on-lio.md`.
     pub swaps_like_lio: bool,
+    /// A controller takes one login at a time, as LIO does: from its first request until the old session's writes have ended.
+    // Off, since one silent initiator then keeps all others out for 15 s. Turn it on to test what nodes do about that. See
+    // `journal/bugs/half-a-login-stopped-every-fence.md`.
+    pub logs_in_like_lio: bool,
+    /// The disk names a vendor that no node knows, and lays out its designators as LIO does.
+    // Off, since nodes then take it for LIO. Turn it on, with LIO's other ways, to test an appliance. See
+    // `journal/bugs/two-nodes-took-one-slot-on-lio.md`.
+    pub renames_lio: bool,
 }
 
 /// A range in which every command is delayed.
@@ -228,12 +241,14 @@ impl Default for Faults {
             stray_ranges: Vec::new(),
             read_error_rate: 0.0,
             write_error_rate: 0.0,
+            short_write_rate: 0.0,
             error_sense: None,
             lacks_fua: false,
             flip_rate: 0.0,
             lost_answer_rate: 0.0,
             silent_aborts: false,
             refuses_resets: false,
+            lists_no_task_management: false,
             refuses_preemptions: false,
             preempts_like_lio: false,
             one_portal_group: false,
@@ -260,6 +275,8 @@ impl Default for Faults {
             restarts_like_lio: false,
             restores_older_keys: false,
             swaps_like_lio: false,
+            logs_in_like_lio: false,
+            renames_lio: false,
         }
     }
 }
@@ -302,9 +319,14 @@ impl Faults {
     pub fn with_weak_fence(self, seed: u64, controllers: u16) -> Faults {
         match (seed % 32, controllers) {
             // With more, a failover would last for minutes.
-            (7 | 9, 1) => {
-                Faults { preempts_like_lio: true, restarts_like_lio: true, swaps_like_lio: true, ..self }
-            }
+            (7 | 9, 1) => Faults {
+                preempts_like_lio: true,
+                restarts_like_lio: true,
+                swaps_like_lio: true,
+                logs_in_like_lio: true,
+                renames_lio: seed % 128 >= 96,
+                ..self
+            },
             (7, _) => Faults { restores_older_keys: true, ..self },
             (9 | 13, _) => {
                 Faults { preempts_without_waiting: true, refuses_takeovers: seed % 64 >= 32, ..self }
@@ -327,6 +349,7 @@ impl Faults {
     pub(crate) fn vendor(&self) -> &'static [u8; 8] {
         match (self.is_lio(), self.preempts_without_waiting) {
             _ if self.claims_freebsd => b"FREEBSD ",
+            _ if self.renames_lio => b"UNKNOWN ",
             (true, _) => b"LIO-ORG ",
             (false, true) => b"UNKNOWN ",
             (false, false) => b"ALLMEND ",

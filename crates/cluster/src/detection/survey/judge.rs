@@ -13,8 +13,9 @@ use allmend_format::view::{CHANGES_MAX, Roster, State};
 use allmend_format::{NodeId, Slot};
 
 use super::sides::Links;
-use super::{JUDGE_PATIENCE, candidates, report_in, survey_time};
+use super::{JUDGE_PATIENCE, candidates, length_limit, report_in, survey_time};
 use crate::cluster::Node;
+use crate::liveness::clock::Moment;
 use crate::liveness::silence::Silence;
 use crate::liveness::terms::patience_for;
 use crate::{Result, Timing};
@@ -39,7 +40,7 @@ pub(crate) async fn judge_surveys(node: Rc<Node>) {
     loop {
         views.wait_for(|roster| roster.head.survey.is_some()).await;
         let Some(survey) = views.roster().head.survey else { continue };
-        history.retain(|(at, _)| node.me.clock.since(*at) < MEMORY);
+        history.retain(|past| node.me.clock.since(past.began) < MEMORY);
         let mut judge = Judge::new(&node, survey, &history);
         while views.roster().head.survey == Some(survey) {
             if (judge.is_a_reader() || judge.has_its_turn())
@@ -47,16 +48,22 @@ pub(crate) async fn judge_surveys(node: Rc<Node>) {
             {
                 tracing::debug!("cannot judge the survey: {error}");
             }
-            let is_young = node.me.clock.since(judge.began) < timing.partition_after / 2;
+            let is_young = node.me.clock.since(judge.began.watch) < timing.partition_after / 2;
             sleep(if is_young { timing.tick() / 3 } else { timing.beat }).await;
         }
-        let Judge { began, late_links, .. } = judge;
-        history.push((began, late_links));
+        let Judge { began, late_links, doubted, .. } = judge;
+        history.push(Past { began: began.watch, late_links, doubted });
     }
 }
 
-/// When each recent survey began, and its late links.
-type History = Vec<(Duration, BTreeSet<[Slot; 2]>)>;
+/// What is remembered of a recent survey. See [`Judge`].
+struct Past {
+    began: Duration,
+    late_links: BTreeSet<[Slot; 2]>,
+    doubted: Vec<NodeId>,
+}
+
+type History = Vec<Past>;
 
 type Reports = BTreeMap<NodeId, Sample>;
 
@@ -69,21 +76,23 @@ struct Judge<'a> {
     node: &'a Node,
     survey: u64,
     history: &'a History,
-    began: Duration,
-    first_look: Option<Duration>,
+    began: Moment,
+    first_look: Option<Moment>,
     silences: BTreeMap<NodeId, Silence>,
-    /// How many heartbeats each has written since it last stood still for longer than a lease allows.
+    /// How many heartbeats each has written since it last stood still for longer than a lease, or the strain, allows.
     beats: BTreeMap<NodeId, u32>,
     /// How many reports there were at the last look, and how many answers in them.
     evidence: (usize, usize),
-    evidence_since: Duration,
+    evidence_since: Moment,
     /// The links that a report has lacked when a sound network would have brought the answer, lower slot first.
     late_links: BTreeSet<[Slot; 2]>,
+    /// Under strain, those that seem to be cut off.
+    doubted: Vec<NodeId>,
 }
 
 impl<'a> Judge<'a> {
     fn new(node: &'a Node, survey: u64, history: &'a History) -> Self {
-        let began = node.me.clock.now();
+        let began = node.me.clock.moment();
         let (silences, beats, late_links) = Default::default();
         Self {
             node,
@@ -97,6 +106,7 @@ impl<'a> Judge<'a> {
             evidence: (0, 0),
             evidence_since: began,
             late_links,
+            doubted: Vec::new(),
         }
     }
 
@@ -110,22 +120,24 @@ impl<'a> Judge<'a> {
         let before = roster.members().take_while(|(other, _)| other < id);
         let length = survey_time(self.node, roster.members().count());
         // A survey that goes well takes up to one and a half of its lengths.
-        let turns = (me.clock.since(self.began).div_duration_f64(length / 2) as usize).saturating_sub(2);
+        let turns =
+            (me.clock.since(self.began.watch).div_duration_f64(length / 2) as usize).saturating_sub(2);
         roster.trusts(*id) && before.filter(|(_, state)| state.is_trusted()).nth(turns).is_none()
     }
 
     /// Reads the reports, and gives the verdict if it is time.
     async fn deliberate(&mut self) -> Result<()> {
-        let Node { me, unrest, .. } = self.node;
+        let me = &self.node.me;
         let roster = me.views.roster();
         let candidates = candidates(&roster);
         let mut reports = self.read_reports(&candidates).await?;
-        let first_look = *self.first_look.get_or_insert(me.clock.now());
+        let first_look = *self.first_look.get_or_insert(me.clock.moment());
         let evidence = (reports.len(), reports.values().map(|report| report.heard.len()).sum());
         if evidence != self.evidence {
-            (self.evidence, self.evidence_since) = (evidence, me.clock.now());
+            (self.evidence, self.evidence_since) = (evidence, me.clock.moment());
         }
-        if me.clock.since(self.began) >= me.timing.suspect_after.mul_f64(unrest.stretch()) + me.timing.beat {
+        if me.clock.since(self.began.watch) >= me.timing.suspect_after.mul_f64(me.stretch()) + me.timing.beat
+        {
             for (NodeId { slot, .. }, report) in &reports {
                 self.late_links
                     .extend(report.unheard.iter().map(|other| [*slot.min(other), *slot.max(other)]));
@@ -146,13 +158,16 @@ impl<'a> Judge<'a> {
         // On a busy farm answers come slowly, and nobody is evicted while they still do. Those
         // who do not report are dead or paused, and `watch` will soon have dealt with them.
         let is_final = |node: &NodeId| reports.get(node).is_some_and(|it| it.maturity == Maturity::Final);
-        let is_settled =
-            me.clock.since(self.evidence_since) >= (me.timing.partition_after / 2).mul_f64(unrest.stretch());
+        let time_to_settle = (me.timing.partition_after / 2).mul_f64(me.stretch());
+        let limit = length_limit(self.node);
+        let is_settled = me.clock.age(self.evidence_since).left_of(time_to_settle, limit).is_zero();
         // One who has joined in late must watch for long enough to tell the slow from the paused.
         let length = survey_time(self.node, candidates.len());
-        let is_late = me.clock.since(self.began) >= length * JUDGE_PATIENCE
-            && me.clock.since(first_look) >= length * (JUDGE_PATIENCE - 1);
-        if !(is_late || (is_settled && candidates.iter().all(is_final))) {
+        let has_waited =
+            |since, lengths| me.clock.age(since).left_of(length * lengths, limit * lengths).is_zero();
+        let is_late = has_waited(self.began, JUDGE_PATIENCE) && has_waited(first_look, JUDGE_PATIENCE - 1);
+        let is_complete = is_settled && candidates.iter().all(is_final);
+        if !is_late && !is_complete {
             return Ok(());
         }
         // One that beats too slowly to finish its report is judged by whether it has answered those who did finish.
@@ -172,23 +187,55 @@ impl<'a> Judge<'a> {
         judged.extend(silent);
         judged.sort_unstable();
         let links = Links::new(&judged, &reports, Maturity::Final);
-        self.close(&links.with_late(&self.late_links, self.history.iter().map(|(_, late)| late)).losers())
-            .await
+        let links = links.with_late(&self.late_links, self.history.iter().map(|past| &past.late_links));
+        let losers = match me.is_calm() {
+            true => links.losers(),
+            false => self.losers_under_strain(&links, &reports, is_complete),
+        };
+        self.close(&losers).await
+    }
+
+    /// Those who reach nobody that stays. Failing that it is one node, for a cut that lateness cannot explain, or that has lasted
+    /// since the last survey.
+    fn losers_under_strain(&mut self, links: &Links, reports: &Reports, is_complete: bool) -> Vec<NodeId> {
+        let (losers, heard) = (links.losers(), all_heard(reports));
+        let is_prompt = |(node, report): &(&NodeId, &Sample)| {
+            report.maturity == Maturity::Final
+                && self.silences[node].stated_lateness() < self.node.me.timing.beat
+        };
+        let prompt = BTreeMap::from_iter(reports.iter().filter(is_prompt).map(|(node, it)| (node.slot, it)));
+        let lacks_a_prompt_one = |node: &NodeId| {
+            prompt.get(&node.slot).is_some_and(|it| it.unheard.iter().any(|other| prompt.contains_key(other)))
+        };
+        let was_doubted = |node: &NodeId| self.history.last().is_some_and(|past| past.doubted.contains(node));
+        // One that is cut off may be so busy calling that it never finishes its report.
+        let is_alone = |(node, report): &(&NodeId, &Sample)| {
+            report.heard.is_empty() && !report.unheard.is_empty() && !heard.contains(&node.slot)
+        };
+        let alone = reports.iter().filter(|it| !heard.is_empty() && is_alone(it)).map(|(node, _)| *node);
+        self.doubted = losers.iter().copied().chain(alone).collect();
+
+        let one = losers.iter().find(|node| is_complete || lacks_a_prompt_one(node));
+        let one = one.or_else(|| self.doubted.iter().find(|node| was_doubted(node)));
+        Some(links.out_of_reach(&losers))
+            .filter(|all| !all.is_empty())
+            .unwrap_or(Vec::from_iter(one.copied()))
     }
 
     /// Those who are cut off from most of the members, if every one of them may be evicted now.
     fn early_losers(&self, roster: &Roster, candidates: &[NodeId], reports: &Reports) -> Option<Vec<NodeId>> {
-        let Node { me, unrest, .. } = self.node;
+        let me = &self.node.me;
         // The cut is about as old as a suspicion when the survey opens.
-        let age = me.clock.since(self.began) + me.timing.suspect_after;
+        let age = me.clock.since(self.began.watch) + me.timing.suspect_after;
         let may_go = |node: &NodeId| {
-            let patience = self.silences[node].stated_patience();
+            let patience =
+                self.silences[node].stated_patience().filter(|_| !me.follows_a_wave(&self.silences[node]));
             reports.get(node).is_some_and(|report| report.maturity >= Maturity::Early)
                 && patience.is_some_and(|patience| {
                     age >= patience.max(patience_for(&me.timing, me.clock.lateness()))
                 })
         };
-        if unrest.stretch() > 1.0 || !candidates.iter().any(may_go) {
+        if !me.is_calm() || !candidates.iter().any(may_go) {
             return None;
         }
         // A judge who has only just begun to look cannot yet tell a report from one that a dead node has left behind.
@@ -210,19 +257,20 @@ impl<'a> Judge<'a> {
 
     /// The reports of those candidates that are beating.
     async fn read_reports(&mut self, candidates: &[NodeId]) -> Result<Reports> {
-        let Node { me, unrest, .. } = self.node;
-        let began = me.clock.now();
+        let me = &self.node.me;
+        let began = me.clock.moment();
         let pulses = me.pulses(candidates).await?;
         let report = |node: &NodeId| {
             let silence = self.silences.entry(*node).or_insert_with(|| Silence::new(me));
             let beats = self.beats.entry(*node).or_default();
             *beats += u32::from(silence.observe(me, &pulses[&node.slot]));
             silence.lasted_until(began);
-            if silence.length() >= Timing::LEASE + Timing::LEASE_MARGIN {
+            let usual = me.timing.suspect_after.mul_f64(me.stretch());
+            if silence.length() >= usual.max(Timing::LEASE + Timing::LEASE_MARGIN) {
                 *beats = 0;
             }
             let report = report_in(pulses[&node.slot].as_ref()?, *node, self.survey, candidates)?;
-            (silence.length() < me.timing.suspect_after.mul_f64(unrest.stretch())).then_some((*node, report))
+            (silence.length() < usual).then_some((*node, report))
         };
         Ok(candidates.iter().filter_map(report).collect())
     }
