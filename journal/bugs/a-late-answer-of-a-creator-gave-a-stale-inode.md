@@ -19,7 +19,7 @@ The argument for values was that no writer can come between while the table show
 
 ## Fix
 
-A creator that a writer has passed stays in the table, as a reader, until its own release comes (`keeper/arbiter.rs`). That is behind the old answer on the same connection. The keeper tells it that it is listed, which costs one message.
+A creator stays in the table until its own release comes (`keeper/arbiter.rs`). That is behind the old answer on the same connection. At first only one that a writer had passed stayed, until [the same step was found to lose data](a-dead-readers-row-hid-a-files-creator.md).
 
 ## Tests
 

@@ -298,9 +298,10 @@ impl Worker {
 }
 
 /// Returns how many faults it injected, and how many guards it checked.
-async fn simulate() -> (u64, u64) {
+async fn simulate(rejoins: bool) -> (u64, u64) {
     let size = pick(&[1, 2, 3, 3, 4, 4, 5, 5, 6, 8, 12]);
     let farm = Farm::new(size as u16 + below(2) as u16).await;
+    farm.rejoins.set(rejoins);
     farm.downgrades.set(one_in(2));
     farm.cached_max.set(pick(&[1, 4, 1000]));
     farm.work_max.set(pick(&[Duration::from_micros(10), ms(1), ms(30)]));
@@ -346,7 +347,8 @@ async fn simulate() -> (u64, u64) {
             keys.iter()
                 .filter(|key| node.locks.holds(**key).is_some())
                 .for_each(|key| node.locks.forget(*key));
-            stats.entries + stats.kept + stats.queues == 0
+            // The rows of a node that rejoins outlast it, until some later view.
+            stats.entries + stats.queues == 0 && (rejoins || stats.kept == 0)
         };
         nodes.iter().filter(|node| is_empty(node)).count() == nodes.len()
     })
@@ -371,12 +373,24 @@ fn seeds() -> Range<u64> {
 
 #[test]
 fn random_faults_cause_no_conflict_stale_value_hang_or_leak() {
+    let counts = campaign(false);
+    let missed: Vec<_> = PATHS.into_iter().filter(|path| !counts.contains_key(path)).collect();
+    assert!(missed.is_empty() || seeds().count() < 200, "never reached: {missed:?}");
+}
+
+#[test]
+fn random_faults_cause_no_conflict_stale_value_or_hang_among_nodes_that_rejoin() {
+    campaign(true);
+}
+
+/// Runs all seeds, and returns how often each rare path was taken.
+fn campaign(rejoins: bool) -> BTreeMap<&'static str, u64> {
     let (todo, failed, counts) = (Mutex::new(seeds()), Mutex::new(Vec::new()), Mutex::new(BTreeMap::new()));
     let work = || {
         while let Some(seed) = { todo.lock().unwrap().next() } {
             let outcome = std::panic::catch_unwind(|| {
                 let sim = Sim::new(seed);
-                let (faults, uses) = sim.block_on(simulate());
+                let (faults, uses) = sim.block_on(simulate(rejoins));
                 sim.reached_counts().into_iter().chain([("(faults)", faults), ("(guards checked)", uses)])
             });
             match outcome {
@@ -393,15 +407,14 @@ fn random_faults_cause_no_conflict_stale_value_hang_or_leak() {
     let (failed, counts) = (failed.into_inner().unwrap(), counts.into_inner().unwrap());
     counts.iter().for_each(|(path, count)| println!("{count:>12}  {path}"));
     assert!(failed.is_empty(), "these seeds failed: {failed:?}");
-    let missed: Vec<_> = PATHS.into_iter().filter(|path| !counts.contains_key(path)).collect();
-    assert!(missed.is_empty() || seeds().count() < 200, "never reached: {missed:?}");
+    counts
 }
 
 #[test]
 fn the_same_seed_gives_the_same_run() {
     let trace = || {
         let sim = Sim::new(11);
-        (sim.block_on(simulate()), sim.trace_hash())
+        (sim.block_on(simulate(false)), sim.trace_hash())
     };
     assert_eq!(trace(), trace());
 }
