@@ -33,7 +33,7 @@ pub use admin::mounted::{check_all_have_ended, check_nobody_lives};
 pub use admin::status::{SlotState, SlotStatus, Status, status};
 pub use cluster::Cluster;
 pub use config::{Config, Timing};
-pub use detection::vouching::question_of_life;
+pub use detection::vouching::{question_of_life, question_of_work};
 pub use error::{Error, Gone, Stopped};
 pub use latest::{Ended, Follower};
 pub use liveness::last_beat::LastBeat;

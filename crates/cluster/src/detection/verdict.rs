@@ -8,10 +8,11 @@
 //! | silent   | will rejoin, and fell silent everywhere at once | what it has stated, if it is calm and nobody vouches  |
 //! | silent   | is dark, and somebody is waiting for it         | half of `fence_after`                                 |
 //! | silent   |                                                 | `fence_after`                                         |
+//! | silent   | is at work, as its watchdog says                | the cap                                               |
 //! | answers  | has one way to the disk                         | twice `fence_after`; with any strain, the cap         |
 //! | answers  | has several                                     | `failover`, unless it is stranded                     |
 //!
-//! Only a guardian knows of the second and the third row. One that may be cut off itself waits for the survey. Nothing here bears on
+//! Only a guardian knows of early fences, darkness and work. One that may be cut off itself waits for the survey. Nothing here bears on
 //! safety: fencing a live node costs that node its mount, or some of its jobs, and never a wrong answer.
 
 use std::time::Duration;
@@ -83,6 +84,8 @@ pub(crate) struct Observations {
     pub lags: bool,
     pub is_stranded: bool,
     pub word: Word,
+    /// See `vouching`.
+    pub is_at_work: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -126,6 +129,9 @@ pub(crate) fn judge(seen: &Observations, timing: &Timing) -> Verdict {
         left.max((usual / 3).saturating_sub(seen.unanswered))
     };
     let usual = if evidence.port == Port::Silent { if_silent(evidence.usual) } else { evidence.time_left() };
+    if seen.is_at_work && evidence.silence.working < Timing::CAP {
+        return Verdict::Due(usual.max(Timing::CAP - evidence.silence.working));
+    }
     let half = timing.fence_after.max(seen.stated_patience.unwrap_or_default()) / 2;
     let dark = seen
         .is_dark_and_awaited
@@ -182,6 +188,7 @@ mod tests {
         lags: false,
         is_stranded: false,
         word: Word::Nothing,
+        is_at_work: false,
     };
 
     fn verdict(seen: Observations) -> Verdict {

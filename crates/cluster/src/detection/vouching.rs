@@ -1,14 +1,18 @@
-//! Asking a silent node's watchdog whether the node is only starved, before it is fenced early.
+//! Asking a silent node's watchdog whether the node is only starved, before it is fenced early, or at work, before it is fenced at all.
 //!
 //! A node that gets no processor, or whose thread waits in the kernel, is as silent as one that is stopped, and its lateness
 //! gives no warning of the first such stall. But its watchdog runs at the highest priority, and wakes as the lease ends. If that
-//! *vouches* for the node, the node has the usual patience. Nothing here bears on safety.
+//! *vouches* for the node, the node has the usual patience.
+//!
+//! The heartbeat shares its thread with work whose length users choose. So the watchdog is also asked how much processor time that
+//! thread has had. While that grows, the node is *at work*, and has until the cap. One that is stopped, starved or deadlocked is not,
+//! and an endless loop ends at the cap. Nothing here bears on safety.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::timeout;
+use allmend_env::{Instant, now, timeout};
 use allmend_format::slot::WatchdogContact;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -16,10 +20,18 @@ use crate::liveness::lingering::call_watchdog;
 use crate::liveness::registrant::Registrant;
 
 const QUESTION_MAX: Duration = Duration::from_secs(1);
+/// The thread's processor time is asked for this often, and must have grown by at least this share of the time in between.
+const WORK_PERIOD: Duration = Duration::from_millis(500);
+const WORK_SHARE_MIN: f64 = 0.1;
 
 /// What is sent to the watchdog that has this `token`. It answers 1 if its node lives and is not stopped, and otherwise 0.
 pub fn question_of_life(token: [u8; 16]) -> [u8; 16] {
     token.map(|byte| byte ^ 0x55)
+}
+
+/// The same for another question. It answers with the processor time of its node's thread, in milliseconds, as a little-endian `u64`.
+pub fn question_of_work(token: [u8; 16]) -> [u8; 16] {
+    token.map(|byte| byte ^ 0x33)
 }
 
 /// What a watchdog has said.
@@ -39,6 +51,10 @@ pub(crate) struct Vouching {
     first_asked: Cell<Option<Duration>>,
     is_asking: Cell<bool>,
     last_answer: Cell<Option<bool>>,
+    next_question_of_work: Cell<Instant>,
+    /// The processor time that it gave last, and when.
+    worked: Cell<Option<(Duration, Instant)>>,
+    is_at_work: Cell<bool>,
 }
 
 impl Vouching {
@@ -48,8 +64,8 @@ impl Vouching {
         self.first_asked.set(Some(first_asked));
         if !self.is_asking.replace(true) {
             me.spawn((self.clone(), me.clone()), async move |(vouching, me)| {
-                let answer = timeout(QUESTION_MAX, ask(&me, watchdog)).await.ok().flatten();
-                vouching.last_answer.update(|last| answer.or(last));
+                let answer = ask(&me, watchdog, question_of_life).await;
+                vouching.last_answer.update(|last| answer.map(|it| it == [1]).or(last));
                 vouching.is_asking.set(false);
             });
         }
@@ -59,13 +75,37 @@ impl Vouching {
             None => Word::Awaited(me.clock.since(first_asked)),
         }
     }
+
+    /// Says whether the node was at work between the last two answers, and sees that the asking goes on.
+    pub fn is_at_work(self: &Rc<Self>, me: &Rc<Registrant>, watchdog: WatchdogContact) -> bool {
+        if self.next_question_of_work.get() <= now() {
+            self.next_question_of_work.set(now() + QUESTION_MAX + WORK_PERIOD);
+            me.spawn((self.clone(), me.clone()), async move |(vouching, me)| {
+                let answer = ask(&me, watchdog, question_of_work).await;
+                let worked = answer.map(|it| (Duration::from_millis(u64::from_le_bytes(it)), now()));
+                let has_grown = |((time, _), (before, at)): ((Duration, _), (_, Instant))| {
+                    time.saturating_sub(before) >= at.elapsed().mul_f64(WORK_SHARE_MIN)
+                };
+                vouching.is_at_work.set(worked.zip(vouching.worked.replace(worked)).is_some_and(has_grown));
+                vouching.next_question_of_work.set(now() + WORK_PERIOD);
+            });
+        }
+        self.is_at_work.get()
+    }
 }
 
-async fn ask(me: &Registrant, watchdog: WatchdogContact) -> Option<bool> {
-    let mut stream = call_watchdog(me, watchdog.address).await?;
-    stream.write_all(&question_of_life(watchdog.token)).await.ok()?;
-    // One that has not heard the question in time answers another, or none.
-    let mut answer = Vec::new();
-    _ = stream.take(2).read_to_end(&mut answer).await;
-    (answer.len() == 1).then(|| answer == [1])
+async fn ask<const N: usize>(
+    me: &Registrant,
+    watchdog: WatchdogContact,
+    question: fn([u8; 16]) -> [u8; 16],
+) -> Option<[u8; N]> {
+    let call = async {
+        let mut stream = call_watchdog(me, watchdog.address).await?;
+        stream.write_all(&question(watchdog.token)).await.ok()?;
+        // One that has not heard the question in time, or does not know it, answers another, or none.
+        let mut answer = Vec::new();
+        _ = stream.take(N as u64 + 1).read_to_end(&mut answer).await;
+        answer.try_into().ok()
+    };
+    timeout(QUESTION_MAX, call).await.ok().flatten()
 }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_cluster::{Config, question_of_life, wait_for_peers};
+use allmend_cluster::{Config, question_of_life, question_of_work, wait_for_peers};
 use allmend_disk::{ControllerState, Faults};
 use allmend_env::net::Listener;
 use allmend_env::sim::{self, Host};
@@ -191,6 +191,45 @@ fn one_that_is_starved_without_warning_has_the_usual_patience_if_its_watchdog_vo
         let took = time_until_gone(&farm, &[2]).await;
         let bounds = if says_it_lives == Some(true) { ms(2900)..ms(3400) } else { ms(0)..ms(500) };
         assert!(bounds.contains(&took), "it took {took:?} after {says_it_lives:?}");
+    });
+}
+
+/// Holds a node's thread, which has this `share` of a processor meanwhile, as its watchdog says.
+async fn hold_thread(farm: &Farm, index: usize, share: f64) {
+    let host = Host::new("watchdog", [10, 9, 9, 9].into());
+    let contact = WatchdogContact { address: (host.ip(), 99).into(), token: [7; _] };
+    farm.node(index).set_watchdog(contact);
+    host.spawn(async move {
+        let listener = Listener::bind(contact.address).await.unwrap();
+        loop {
+            let ((mut asker, _), mut words) = (listener.accept().await, [0; _]);
+            _ = asker.read_exact(&mut words).await;
+            let worked = (sim::elapsed().mul_f64(share).as_millis() as u64).to_le_bytes();
+            _ = asker.write_all(if words == question_of_work(contact.token) { &worked } else { &[1] }).await;
+        }
+    });
+    sleep(ms(200)).await;
+    farm.host(index).pause();
+}
+
+#[test]
+fn long_work_costs_no_node_its_place_but_a_deadlock_or_an_endless_loop_does() {
+    simulate(24, async || {
+        let farm = start(4, 1).await;
+        farm.rejoins.set(pick(&[true, false]));
+        farm.mount_all([4]).await;
+        let share = pick(&[0.0, 0.03, 0.3, 1.0]);
+        hold_thread(&farm, 4, share).await;
+        if share > 0.1 {
+            sleep(ms(18_000)).await;
+            farm.host(4).resume();
+            sleep(ms(5000)).await;
+            assert_eq!(farm.members().len(), 5);
+            farm.host(4).pause();
+        }
+        let took = time_until_gone(&farm, &[4]).await;
+        let bounds = if share > 0.1 { ms(19_500)..ms(21_000) } else { ms(2900)..ms(3400) };
+        assert!(bounds.contains(&took), "it took {took:?} with a share of {share}");
     });
 }
 

@@ -169,6 +169,12 @@ pub fn is_stopped(thread: u32) -> bool {
     matches!(read_state(thread), Ok(Some((b'T' | b't', _))))
 }
 
+/// How much processor time `thread` has had, in milliseconds. It allocates nothing.
+pub fn processor_time_ms(thread: u32) -> Option<u64> {
+    let (_, [user, system]) = read_state(thread).ok()??;
+    Some((user + system) * 1000 / rustix::param::clock_ticks_per_second())
+}
+
 fn may_have_yet_to_run(state: Option<(u8, [u64; 2])>, began: Instant, first_ticks: &mut Option<u64>) -> bool {
     match state {
         Some((b'R', [user, system])) => user + system < *first_ticks.get_or_insert(user + system) + 2,

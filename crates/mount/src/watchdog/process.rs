@@ -12,13 +12,13 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use std::{mem, ptr, thread};
 
-use allmend_cluster::{Readiness, Timing, notice_of_fence, question_of_life};
+use allmend_cluster::{Readiness, Timing, notice_of_fence, question_of_life, question_of_work};
 use allmend_env::{Instant, now};
 use allmend_fuse::protocol::abi::NodeId;
 use allmend_fuse::tables::Field;
 use allmend_fuse::{LAST_SIZE, WAIT_FOR_UNSEEN};
 
-use crate::callers::procfs::{block_until_run, is_stopped};
+use crate::callers::procfs::{block_until_run, is_stopped, processor_time_ms};
 use crate::device::board::{List, Notices, SharedMemory};
 use crate::mountpoint::Connection;
 use crate::watchdog::combing::Combers;
@@ -473,12 +473,13 @@ impl Watch<'_> {
         let until = now() + STEP;
         for mut asker in listener.incoming().map_while(Result::ok).take(ANSWERS_AT_ONCE) {
             let words = hear(&mut asker, until);
+            let is_parent = || rustix::process::getppid().is_some_and(|it| it.as_raw_pid() == self.node);
+            let lives = || is_parent() && self.lost_at.get().is_none();
             if words == Some(question_of_life(token)) {
-                let lives = rustix::process::getppid().is_some_and(|it| it.as_raw_pid() == self.node);
-                _ = asker
-                    .write_all(&[
-                        (lives && self.lost_at.get().is_none() && !is_stopped(self.node as u32)).into()
-                    ]);
+                _ = asker.write_all(&[(lives() && !is_stopped(self.node as u32)).into()]);
+            } else if words == Some(question_of_work(token)) {
+                let time = lives().then(|| processor_time_ms(self.node as u32)).flatten();
+                _ = asker.write_all(&time.unwrap_or_default().to_le_bytes());
             } else if words == Some(notice_of_fence(token)) {
                 self.lost_at.update(|since| since.or(Some(now())));
                 _ = asker.write_all(&[readiness as u8]);
