@@ -54,7 +54,8 @@ pub(crate) struct Vouching {
     next_question_of_work: Cell<Instant>,
     /// The processor time that it gave last, and when.
     worked: Cell<Option<(Duration, Instant)>>,
-    is_at_work: Cell<bool>,
+    /// When it was last found at work.
+    at_work: Cell<Option<Instant>>,
 }
 
 impl Vouching {
@@ -76,8 +77,13 @@ impl Vouching {
         }
     }
 
-    /// Says whether the node was at work between the last two answers, and sees that the asking goes on.
-    pub fn is_at_work(self: &Rc<Self>, me: &Rc<Registrant>, watchdog: WatchdogContact) -> bool {
+    /// Whether the node is at work, or has not had its usual time since. It must log in again before it can beat.
+    pub fn is_at_work(&self, me: &Registrant) -> bool {
+        self.at_work.get().is_some_and(|at| at.elapsed() < me.timing.fence_after)
+    }
+
+    /// Asks whether it is, unless that was done lately.
+    pub fn ask_about_work(self: &Rc<Self>, me: &Rc<Registrant>, watchdog: WatchdogContact) {
         if self.next_question_of_work.get() <= now() {
             self.next_question_of_work.set(now() + QUESTION_MAX + WORK_PERIOD);
             me.spawn((self.clone(), me.clone()), async move |(vouching, me)| {
@@ -86,11 +92,12 @@ impl Vouching {
                 let has_grown = |((time, _), (before, at)): ((Duration, _), (_, Instant))| {
                     time.saturating_sub(before) >= at.elapsed().mul_f64(WORK_SHARE_MIN)
                 };
-                vouching.is_at_work.set(worked.zip(vouching.worked.replace(worked)).is_some_and(has_grown));
+                if worked.zip(vouching.worked.replace(worked)).is_some_and(has_grown) {
+                    vouching.at_work.set(Some(now()));
+                }
                 vouching.next_question_of_work.set(now() + WORK_PERIOD);
             });
         }
-        self.is_at_work.get()
     }
 }
 
