@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
-use allmend_cluster::question_of_life;
+use allmend_cluster::{question_of_life, question_of_work};
 use allmend_format::slot::{Heartbeat, Terms};
 use allmend_format::{Feature, InSector, SECTOR_BYTES, Slot};
 
@@ -95,6 +95,25 @@ fn one_whose_jobs_have_something_to_lose_outlasts_a_short_pause() {
         assert_eq!(rig.fences(), 0);
         rig.finish();
     }
+}
+
+#[test]
+fn a_watchdog_tells_how_much_processor_time_its_node_has_had() {
+    let rig = open_rig(&["--fence-after", "10m"], Setup::default());
+    let watchdog = wait_for("a watchdog", || terms(&rig).watchdog);
+    let time_ms = || {
+        let (mut line, mut answer) = (TcpStream::connect(watchdog.address).ok()?, Vec::new());
+        line.write_all(&question_of_work(watchdog.token))
+            .and_then(|()| line.read_to_end(&mut answer))
+            .ok()?;
+        Some(u64::from_le_bytes(answer.try_into().ok()?))
+    };
+    let before = wait_for("its word", time_ms);
+    wait_until("more time", || {
+        rig.put("file", "bytes");
+        time_ms() > Some(before)
+    });
+    rig.finish();
 }
 
 #[test]

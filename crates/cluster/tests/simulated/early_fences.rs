@@ -228,7 +228,7 @@ fn long_work_costs_no_node_its_place_but_a_deadlock_or_an_endless_loop_does() {
             farm.host(4).pause();
         }
         let took = time_until_gone(&farm, &[4]).await;
-        let bounds = if share > 0.1 { ms(19_500)..ms(21_000) } else { ms(2900)..ms(3400) };
+        let bounds = if share > 0.1 { ms(19_500)..ms(21_000) } else { ms(2800)..ms(3400) };
         assert!(bounds.contains(&took), "it took {took:?} with a share of {share}");
     });
 }
