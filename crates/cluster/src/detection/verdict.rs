@@ -45,7 +45,7 @@ pub(crate) struct Evidence {
 impl Evidence {
     pub fn new(me: &Registrant, silence: &Silence, port: Port) -> Self {
         let (usual, is_disk_slow) = (port.patience(me, silence), me.terms.is_disk_slow());
-        Self { silence: silence.age(), port, usual, strain: me.strain(), is_disk_slow }
+        Self { silence: silence.age(), port, usual, strain: me.strain_at_worst(), is_disk_slow }
     }
 
     /// How much longer the silence must last. Zero means dead.

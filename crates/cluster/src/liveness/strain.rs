@@ -15,7 +15,7 @@ use std::time::Duration;
 use allmend_env::{Instant, now, random, reached};
 use allmend_format::slot::ReservationKey;
 use allmend_format::view::{Roster, State};
-use allmend_format::{NodeId, Slot};
+use allmend_format::{Feature, NodeId, Slot};
 
 use crate::liveness::clock::{LOST_MAX, Moment};
 use crate::liveness::fading::{Fading, HALF_LIFE, remainder_after};
@@ -35,6 +35,8 @@ const SUSPECTS_SAMPLED: usize = 8;
 const STRETCH_MAX: f64 = 16.0;
 /// So many nodes that have lately joined, or begun to leave, count as one heartbeat's time lost.
 const CROWD: f64 = 64.0;
+/// Earlier releases count on being borne this many times as long for what they state.
+const UNDERSTATEMENT: u32 = 7;
 
 /// What one registrant has read of those that are late or suspected.
 #[derive(Default)]
@@ -75,6 +77,16 @@ impl Registrant {
         let of_crowd = self.timing.beat.mul_f64(self.strain.crowd.get() / CROWD);
         let level = Duration::from_secs_f64(self.strain.level.get()).max(of_crowd);
         if level > self.timing.beat { level } else { Duration::ZERO }
+    }
+
+    /// The same, for a verdict. On a volume that still admits earlier releases, a stated second may stand for many. A disk that
+    /// is slow for this node too needs no such allowance.
+    pub fn strain_at_worst(&self) -> Duration {
+        let strain = self.strain();
+        match self.features.get().is_active(Feature::RetainedLocks) {
+            true => strain,
+            false => strain.max(strain.saturating_sub(self.clock.lateness() * 2) * UNDERSTATEMENT),
+        }
     }
 
     /// Whether heartbeats have lately shown any. A crowd is no reason to read them.
