@@ -16,7 +16,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use allmend_device::{Elsewhere, Testimony, Witness};
-use allmend_env::{reached, sleep, spawn};
+use allmend_env::{Instant, now, reached, sleep, spawn};
 use bytes::Bytes;
 use futures::future::join_all;
 
@@ -31,6 +31,8 @@ use crate::{Error, Result, SECTOR_BYTES};
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A sector that says nothing is read this often, in case the fault is passing.
 const READINGS_MAX: usize = 4;
+/// A node that can only beat hands over nothing. So after this long it falls silent, and is fenced within 30 s in all.
+const OUTRUN_MAX: Duration = Duration::from_secs(6);
 
 /// A witness, and the disk on which it lies if that is another.
 #[derive(Clone)]
@@ -51,6 +53,8 @@ pub(crate) struct Vetting {
     passed: Cell<u64>,
     /// That count when the need was last anything but a pause that followed on another.
     needed_in_full: Cell<u64>,
+    /// When that was.
+    needed_at: Cell<Instant>,
 }
 
 impl Vetting {
@@ -60,6 +64,7 @@ impl Vetting {
 
     pub fn is_outrun(&self) -> bool {
         (self.needed_in_full.get()..self.needed.get()).contains(&self.passed.get())
+            && self.needed_at.get().elapsed() < OUTRUN_MAX
     }
 }
 
@@ -75,6 +80,7 @@ impl Session {
     pub fn require_vetting(&self, path: &Path) {
         self.require_vetting_again(path);
         path.vetting.needed_in_full.set(path.vetting.needed.get());
+        path.vetting.needed_at.set(now());
     }
 
     /// The same, for a pause that has come before the path carried anything after the last.

@@ -13,6 +13,7 @@ use allmend_format::{InSector, Plan, SECTOR_BYTES, Superblock};
 use allmend_iscsi::wire::scsi::action;
 use allmend_iscsi::{Disk, Error};
 
+use crate::early_fences::time_until_gone;
 use crate::farm::{Farm, ms, pick, simulate, trap, until};
 
 /// A place that nothing else writes.
@@ -124,26 +125,42 @@ fn starve(farm: &Farm, host: Host) {
 }
 
 #[test]
-fn a_node_that_never_runs_for_a_whole_round_trip_goes_on_beating() {
+fn a_node_that_never_runs_for_a_whole_round_trip_goes_on_beating_for_a_while() {
     simulate(8, async || {
         let farm = Farm::format_array(4, pick(&[1, 2])).await;
         farm.mount_all([0]).await;
         starve(&farm, farm.host(0));
-        sleep(ms(5000)).await;
+        sleep(ms(2000)).await;
         let before = farm.node(0).stats().heartbeats;
-        sleep(ms(20_000)).await;
-        assert!(farm.node(0).stats().heartbeats >= before + 5);
+        sleep(ms(5000)).await;
+        assert!(farm.node(0).stats().heartbeats > before);
+    });
+}
+
+/// It can hand over nothing. Three are their own strain, so none is fenced for lagging.
+#[test]
+fn but_such_nodes_give_way_within_thirty_seconds() {
+    simulate(8, async || {
+        let farm = Farm::start(8, 6).await;
+        for pause_ms in [300, 400, 500] {
+            (3..6).for_each(|index| farm.host(index).pause());
+            sleep(ms(pause_ms)).await;
+            (3..6).for_each(|index| farm.host(index).resume());
+            sleep(ms(100)).await;
+        }
+        (3..6).for_each(|index| starve(&farm, farm.host(index)));
+        time_until_gone(&farm, &[3, 4, 5]).await;
     });
 }
 
 #[test]
-fn but_once_it_is_fenced_it_writes_nothing_else_and_gets_no_lease_though_the_disk_forgets_that() {
+fn once_one_is_fenced_it_writes_nothing_else_and_gets_no_lease_though_the_disk_forgets_that() {
     let reached = simulate(64, async || {
         let farm = Farm::format(4).await;
         farm.mount_all([0]).await;
         let (node, host) = (farm.node(0), farm.host(0));
         starve(&farm, host);
-        sleep(ms(5000 + random() % 3000)).await;
+        sleep(ms(1000 + random() % 3000)).await;
         until("it runs", || !host.is_paused()).await;
         sleep(ms(20)).await;
         // The disk shows no trace of the fence, not even a unit attention.

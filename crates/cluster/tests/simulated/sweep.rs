@@ -269,10 +269,14 @@ fn sweep(seeds: u64, loads: &[Load], faults: &[Fault], bound: Duration) {
     check(try_all(seeds, loads, faults), 0, bound);
 }
 
-/// For loads under which the aim is still missed. They must get no worse than `lost_max` and `bound`.
-fn sweep_beyond_the_limits(seeds: u64, loads: &[Load], lost_max: usize, bound: Duration) {
-    let outcomes = try_all(seeds, loads, &FAULTS);
-    check(outcomes.clone(), lost_max, bound);
+/// For loads under which the aim is still missed. Each comes with the most nodes that it may cost, and none may take up to `bound`.
+fn sweep_beyond_the_limits(seeds: u64, loads: &[(Load, usize)], bound: Duration) {
+    let mut outcomes = Vec::new();
+    for (load, lost_max) in loads {
+        let of_load = try_all(seeds, &[*load], &FAULTS);
+        check(of_load.clone(), *lost_max, bound);
+        outcomes.extend(of_load);
+    }
     known_bug(OPEN_BUG, "missed the aim", || check(outcomes, 0, PROMISED));
 }
 
@@ -326,15 +330,15 @@ fn on_a_slow_disk() {
 
 #[test]
 fn on_a_very_slow_disk() {
-    sweep_beyond_the_limits(2, &[Load::SlowDisk(500), Load::SlowDisk(1500)], 0, ms(100_000));
+    sweep_beyond_the_limits(2, &[(Load::SlowDisk(500), 0), (Load::SlowDisk(1500), 0)], ms(100_000));
 }
 
 #[test]
 fn where_no_heartbeat_states_the_trouble() {
-    sweep_beyond_the_limits(4, &[Load::FrozenUnstated(10), Load::SlowNetwork(800)], 16, PROMISED);
+    sweep_beyond_the_limits(4, &[(Load::FrozenUnstated(10), 16), (Load::SlowNetwork(800), 16)], PROMISED);
 }
 
 #[test]
 fn in_a_crowd() {
-    sweep_beyond_the_limits(2, &[Load::Crowded(10), Load::Crowded(30)], 24, Duration::MAX);
+    sweep_beyond_the_limits(2, &[(Load::Crowded(10), 12), (Load::Crowded(30), 72)], Duration::MAX);
 }
