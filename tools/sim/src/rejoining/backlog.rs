@@ -46,7 +46,7 @@ pub fn files_per_second(threads: usize) -> f64 {
 }
 
 async fn run_as(seat: &Seat, uid: u32, work: impl AsyncFnOnce(&Process) + 'static) {
-    let process = seat.kernel.process(Credentials { uid, gid: uid, ..Credentials::default() });
+    let process = seat.kernel.process(Credentials { uid, gid: uid });
     seat.programs.spawn(async move { process.run(Box::pin(work(&process))).await }).await;
 }
 
