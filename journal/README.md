@@ -61,6 +61,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [moving-directories](decisions/moving-directories.md): a move locks its own ancestors, and not the whole tree.
 - [advisory-locks](decisions/advisory-locks.md): each node records only its own `flock` and `fcntl` locks.
 - [long-turns](decisions/long-turns.md): no call of a user holds the event loop, or takes memory without bound.
+- [cold-lookups](decisions/cold-lookups.md): the messages of a cold lookup.
 
 ### Files and space
 
@@ -128,6 +129,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [disk-speed](decisions/disk-speed.md): a thread for each connection, and striped files.
 - [Modules for Ganesha and Samba](decisions/gateway-modules.md)
 - [The last rows: which prices were paid](decisions/the-last-rows.md)
+- [slices](decisions/slices.md): a node that is behind serves a few threads at a time.
 
 ### The code, its tests and its benchmarks
 
@@ -218,6 +220,8 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 [The known issues](../docs/known-issues.md), [the rare bugs](../tests/known-bugs/rare.md) or the entry itself says what is left of each.
 
+- [Renames of directories queue for one turn](bugs/renames-of-directories-queue-for-one-turn.md)
+- [Overload outlasts the verdict](bugs/overload-outlasts-the-verdict.md)
 - [What was unreadable was taken for corrupt](bugs/unreadable-was-taken-for-corrupt.md)
 - [Two nodes took one slot on LIO](bugs/two-nodes-took-one-slot-on-lio.md)
 - [Many mappers keep a dead node's pages for longer than it has stated](bugs/many-mappers-outlast-a-dead-nodes-lease.md)
@@ -327,6 +331,18 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 ### Fixed
 
+- [In overload, patience depended on who judged](bugs/patience-depended-on-who-judged.md)
+- [On a slow LIO, healthy nodes ended each other's sessions](bugs/healthy-nodes-struck-each-other-on-lio.md)
+- [A node whose turns came 0.6 s apart never beat again](bugs/a-slow-node-never-beat-again.md)
+- [The row of a creator that was silent at the wrong moment stayed for good](bugs/a-silent-creators-row-stayed-for-good.md)
+- [A short write passed for a whole one](bugs/a-short-write-passed-for-a-whole-one.md)
+- [A reset hung LIO of Linux 6.1](bugs/a-reset-hung-lio.md)
+- [A rename gave up its turn during an outage, and said `ESTALE`](bugs/a-rename-gave-up-its-turn-in-an-outage.md)
+- [A creator's late answer could give readers a stale inode](bugs/a-late-answer-of-a-creator-gave-a-stale-inode.md)
+- [A hot directory waited for its owner's disk, and kept losing its owner](bugs/a-hot-directory-waited-for-its-owners-disk.md)
+- [A dead reader's row hid a file's creator, and synced data was lost](bugs/a-dead-readers-row-hid-a-files-creator.md)
+- [A dead node of 0.2.0 barred every mount on LIO](bugs/a-dead-old-node-barred-every-mount-on-lio.md)
+- [A node's backlog fed itself](bugs/a-backlog-fed-itself.md)
 - [Records of unreadable files blocked the trash](bugs/unreadable-records-blocked-the-trash.md)
 - [One cut link made every bystander a suspect](bugs/one-cut-link-made-every-bystander-a-suspect.md)
 - [A vetoed folder crashed Samba](bugs/a-vetoed-folder-crashed-samba.md)
