@@ -1,4 +1,4 @@
-//! What a node's first walk down a quiet tree waits for, once other nodes have been there.
+//! What a node's first walk down a quiet tree rounds for, once other nodes have been there.
 
 use std::time::Duration;
 
@@ -30,8 +30,8 @@ async fn make_kit(fs: &Fs, pause: Duration) {
 
 #[derive(Debug, PartialEq)]
 struct Cost {
-    /// The lookups that had to wait.
-    waits: usize,
+    /// The lookups that had to ask for locks.
+    rounds: usize,
     /// The inodes that did not come with their locks.
     reads: u64,
 }
@@ -40,14 +40,15 @@ async fn visit(node: &Node, item: &'static str) -> (FileId, Cost) {
     let visit = node.run(async move |fs| {
         fs.getattr(fs.root()).await.unwrap();
         let without_value = || fs.stats().locks.grants - fs.stats().locks.values;
-        let (before, mut at, mut waits) = (without_value(), fs.root(), 0);
+        let requests = || fs.stats().locks.requests.values().flatten().sum::<u64>();
+        let (before, mut at, mut rounds) = (without_value(), fs.root(), 0);
         for name in path(item).into_iter().chain(["mesh"]) {
-            let began = allmend_env::now();
+            let asked = requests();
             at = find(fs, at, name).await.unwrap();
-            waits += usize::from(!began.elapsed().is_zero());
+            rounds += usize::from(requests() > asked);
         }
         assert_eq!(contents(fs, at).await, item.as_bytes());
-        (at, Cost { waits, reads: without_value() - before })
+        (at, Cost { rounds, reads: without_value() - before })
     });
     let outcome = visit.await;
     sleep(Duration::from_secs(1)).await;
@@ -66,7 +67,7 @@ fn a_directory_that_was_slow_to_fill_still_brings_its_inode_and_its_trails() {
         nodes[0].run(async |fs| make_kit(fs, Duration::from_millis(1500)).await).await;
         sleep(REST).await;
         for (node, item) in nodes[1..].iter().zip(ITEMS) {
-            assert_eq!(visit(node, item).await.1, Cost { waits: 3, reads: 0 });
+            assert_eq!(visit(node, item).await.1, Cost { rounds: 3, reads: 0 });
         }
     });
 }
@@ -81,9 +82,9 @@ fn the_inodes_of_a_node_that_has_left_are_read_by_two_nodes_and_never_hide_a_cha
             assert_eq!(visit(node, "lamp").await.1.reads, 5);
         }
         let (mesh, cost) = visit(&nodes[3], "lamp").await;
-        assert_eq!(cost, Cost { waits: 3, reads: 0 });
+        assert_eq!(cost, Cost { rounds: 3, reads: 0 });
         // Nobody has been down this one.
-        assert_eq!(visit(&nodes[6], "table").await.1, Cost { waits: 3, reads: 4 });
+        assert_eq!(visit(&nodes[6], "table").await.1, Cost { rounds: 3, reads: 4 });
 
         let chmod = SetAttr { permissions: Some(0o600), ..SetAttr::default() };
         nodes[4].run(async move |fs| fs.setattr(mesh, chmod).await.unwrap()).await;
