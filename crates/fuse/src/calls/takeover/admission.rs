@@ -287,7 +287,7 @@ impl Adapter {
             Kind::Look => self.file_of(request.inode()).is_some_and(|it| self.fs.unconfirmed(it).is_some()),
             _ => false,
         };
-        if !succession.risks.has_heard_from_disk(&self.fs) && is_risky() {
+        if !succession.hearing.has_heard_from_disk(&self.fs) && is_risky() {
             Box::pin(succession.hear_from_disk(&self.fs)).await;
             if self.fs.expect_not_stopped().is_err() && self.is_serving() {
                 // To begin it now would only keep the successor from carrying it out.

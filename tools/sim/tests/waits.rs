@@ -1,0 +1,74 @@
+//! What changes wait for on a mount that outlives its node. See `src/rejoining/steps/waits.rs`.
+
+use allmend_kernel_model::Change::Mode;
+use allmend_sim::steps::Call::{self, *};
+use allmend_sim::steps::{Case, Scene, after_a_cut, beside_an_onlooker, round_trips};
+use libc::{O_EXCL, O_WRONLY};
+
+const OWN: Scene = Scene { shared: &[], is_owner: false, is_maker: true };
+const SHARED: Scene = Scene { shared: &["a"], ..OWN };
+
+/// Enough to have a commit under way, and an answer of the disk's that is fresh, at most times.
+const NEIGHBOURS: usize = 6;
+
+const LARGE: Call = Write("a/f", 0..50_000, 1);
+
+fn case(setup: &[Call], call: Call) -> Case {
+    Case { setup: setup.to_vec(), rival: call.clone(), call, outage: Default::default(), last_step: None }
+}
+
+fn changes_of_names() -> [Case; 6] {
+    [
+        case(&[], Create("a/new", O_WRONLY | O_EXCL)),
+        case(&[], Mkdir("a/new")),
+        case(&[LARGE], Unlink("a/f")),
+        case(&[Mkdir("a/d")], Rmdir("a/d")),
+        case(&[LARGE, Write("a/new", 0..9, 2)], Rename("a/f", "a/new", 0)),
+        case(&[LARGE], Rename("a/f", "a/new", 0)),
+    ]
+}
+
+/// The read by which an idle node hears from its disk.
+const HEARING: u32 = 1;
+
+#[test]
+fn a_change_of_names_waits_for_one_commit() {
+    assert_eq!(changes_of_names().map(|it| round_trips(&it, OWN, 0)), [HEARING + 1; 6]);
+}
+
+#[test]
+fn in_a_shared_directory_it_waits_for_the_owners_too_unless_no_link_changes() {
+    let commits = [2, 2, 2, 2, 2, 1];
+    assert_eq!(changes_of_names().map(|it| round_trips(&it, SHARED, 0)), commits.map(|it| HEARING + it));
+}
+
+#[test]
+fn a_busy_node_does_not_ask_a_slow_disk_whether_it_is_there() {
+    assert_eq!(round_trips(&case(&[LARGE], Set("a/f", Mode(0o600))), OWN, NEIGHBOURS), 1);
+}
+
+#[test]
+fn an_append_and_its_close_wait_for_no_commit_of_their_neighbours() {
+    let append = case(&[Write("a/f", 0..8192, 1)], Append("a/f", 20, 2));
+    assert_eq!(round_trips(&append, OWN, NEIGHBOURS), 2);
+}
+
+#[test]
+fn nor_does_a_change_that_an_owner_makes() {
+    let calls = [Unlink("a/f"), Rename("a/f", "a/new", 0)];
+    assert_eq!(calls.map(|call| round_trips(&case(&[LARGE], call), SHARED, NEIGHBOURS)), [2, 1]);
+}
+
+#[test]
+fn a_change_that_is_asked_for_after_a_cut_is_left_to_the_successor() {
+    for scene in [OWN, SHARED] {
+        changes_of_names().iter().for_each(|case| after_a_cut(case, scene));
+    }
+}
+
+#[test]
+fn a_job_that_looks_at_a_shared_directory_outlives_a_neighbours_change_there() {
+    for case in changes_of_names() {
+        ["a/f", "a/new"].into_iter().for_each(|path| beside_an_onlooker(&case, SHARED, path));
+    }
+}
