@@ -15,7 +15,7 @@ Flat out, that machine made 54,000 operations a second just before. Another one 
 | Until 165 s | Under one core for two minutes | The rate held through 12 rounds of faults. The longest waits after them were 0.4 to 1.0 s, or less. |
 | From then on | 2 to 7 cores | The load fell behind, and never caught up. It made 37,200 a second over the whole run, and waits from the due time reached 185 s. |
 
-42 nodes each were killed, stopped and unmounted. No answer was wrong, and no call failed. The driver keeps every long wait, and had grown to 10 GB, so the run was ended before memory ran out. There was no audit and no `fsck`.
+42 nodes each were killed, stopped and unmounted. No answer was wrong, and no call failed. The driver had grown to 10 GB ([why](../decisions/slices.md#the-drivers-10-gb)), so the run was ended before memory ran out. There was no audit and no `fsck`.
 The largest nodes had 700 MB with a cache of 512 MiB, which is just over the third that they may add.
 
 **What it shows.** On 32 shared cores the brief's rate leaves a quarter to spare at best, so a busy host is enough to fail it. In the backlog the cluster did not collapse: it made about 55,000 a second at the end.

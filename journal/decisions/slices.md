@@ -30,6 +30,48 @@ With 3,000 threads flat out, 10.8 requests became 4.1 to 4.2, and 2,800 a second
 
 The commits whose subjects begin with "Trial:" have each of these. What was kept is the last row with 40 ms, but no `LOOKUP` waits (below).
 
+## What it gains by itself
+
+Release builds of `915ba09d` and `1d39d8a9`, in turn, on a quiet virtual machine of 32 cores (AMD EPYC). All runs are `farm` from cold with `--rejoin`. No answer was wrong, and `fsck` was clean.
+
+| | Before | After |
+|---|---|---|
+| *4 nodes on 4 cores, `--scale 0.25 --rate 60000`, 5 s* | | |
+| Operations a second | 5,842 / 7,086 / 6,746 | **11,820 / 13,635 / 12,678** |
+| Requests for each | 12.9 / 10.7 / 13.0 | **4.8 / 4.1 / 4.6** |
+| *64 nodes, flat out, 6 s* | | |
+| Operations a second | 32,153 / 31,662 / 33,526 | 31,912 / 33,709 / 34,985 |
+| Requests for each | 6.2 / 6.2 / 6.2 | 6.2 / 6.1 / 6.1 |
+| *64 nodes, `--rate 40000`, 12 s, a tenth of each core withheld* | | |
+| Operations a second | 15,754 / 16,157 / 19,405 | 18,543 / 19,265 / 21,584 |
+| Requests for each | 11.2 / 11.2 / 10.1 | 9.7 / 9.6 / 9.0 |
+| p99 | 10.1 / 10.4 / 9.6 s | 9.6 / 9.7 / 9.2 s |
+
+The tester's case is one node on one core, at 30% of its rate, whose disk stalls for 7 s. In the last trial's build, it had caught up 5 s after the stall, and its longest wait was 9.3 to 9.6 s.
+Beside it, the kernel's order took 10 s, with waits of 14 s. Even at its full rate it would need 3 s.
+
+## What stands in the way
+
+**The aim for the last case was a p99 of 50 ms, and is missed by far.**
+
+1. That machine makes only 32,000 a second flat out from cold, so 40,000 is an overload before anything is withheld.
+2. **With 64 nodes on one machine, a backlog still drains at only 60% of the flat-out rate.** The driver's 6,000 threads are 94 to a node, and an operation takes 0.3 s, which is longer than a gate lasts.
+   My guess is that they wait for processors and for each other's locks, so that no node's own queue gets long. That was not traced. Eight nodes with 94 threads each, at 80 ms for an operation, took 5.8 requests against 5.2 with 4 threads.
+   A cure would limit the slices by how long a call takes. It would have to tell that from a slow disk or a dead node, for which more threads are the cure. It was not tried.
+3. No file system can have that p99 under that starvation. All cores are taken at once for 5% of the time, in bursts of 5 to 150 ms, and waits count from when a call is due. By arithmetic, 2.2% of the calls then wait over 50 ms, and the p99 is at least 83 ms.
+
+## Fewer requests: nothing exact was found
+
+One warm node at 625 operations a second, a farm's share, made 4.5 requests for each. The reasons are from reading, and nothing here was built.
+
+| | Requests | Why they stay |
+|---|--:|---|
+| Directories' attributes | 1.06 | Most directories are used less than once a lease. A shorter window in `timeouts.rs` would lengthen a timeout by a twentieth, and help only the few that are used more. |
+| Their ACLs | 1.07 | The kernel forgets the ACL at every renewal. Only a mount without ACLs is spared, and that would be a new option. |
+| Files' attributes, for a `stat` or a cached read, and their ACLs | 0.81 | The kernel would show a kept ACL, or cached pages, without asking about the lease. |
+| Lookups | 0.38 | They are of absent names and fresh files. To trust a name from its `CREATE` saved 0.5 in a trial on `private`. But a trusted name must be expired before a rename, which takes three requests and a thread, and that is how frames are published. |
+| Opens, reads, closes, listings and changes | 1.15 | A reader's `FLUSH` is all that ends the locks which it has taken since its open. |
+
 ## Why the others failed
 
 - **A was the obvious cure, and does a third of the job.** In a real backlog the renewals *are* the queue. Six thousand threads are each in the middle of a walk, so to put them first puts nothing first.
@@ -57,8 +99,10 @@ Whoever must hear all that the kernel has queued also waits for the requests tha
 ## What it costs
 
 - Nothing until 32 requests have come without a gap. Then a lookup in a table for each request, and a timer for each four slices that no request follows.
-- A thread that has had no slice lately waits for one round of all the others, where it used to wait a shorter round at each request. So a lone `stat` on a node with thousands of busy threads can take longer than before, though the load's own longest waits were about halved.
+- A thread that has had no slice lately waits for one round of all the others, where it used to wait a shorter round at each request. So a lone `stat` on a node with thousands of busy threads can take longer than before, though the longest waits of the load itself were shorter.
 - A request that has been read cannot be withdrawn by a signal. Its `INTERRUPT` starts it at once.
+
+Of 2,000 seeds of `--syscalls`, three had a rename say `ESTALE`, and one with no node behind. One of the three was read: a second try gave up on [the turn](renames-take-turns.md) after 0.3 s. Those counts cannot show whether slices make that likelier.
 
 ## The driver's 10 GB
 
@@ -70,6 +114,7 @@ The allocator gives each of 6,000 threads pages of its own, and in huge pages al
 | As it was | 1,692 | 3,580 | 5,099 | 6,301 |
 | Without huge pages | 415 | 643 | 998 | 1,372 |
 
-So it now gives up huge pages at its 512th paced thread, which leaves every other run as it was. The list would still have had 3.5 GB after an hour, and twice that while it was summed up.
+So it now gives up huge pages at its 512th paced thread, which leaves every other run as it was. On a local `tmpfs`, where all threads soon have large buffers, 10.4 GB became 4.1, and nearly level after 40 s.
+The list would still have had 3.5 GB after an hour, and twice that while it was summed up.
 Beyond a million entries, those older than 30 s are now thinned: the longest wait stands for all that ended in the same tenth of a second, follow the same outages, and have the same contact and effect. A test shows that the report stays the same, byte for byte.
 One of several drivers cannot do that, since it does not know the others' outages.
