@@ -13,7 +13,7 @@ The guess was the trial's login and logout under a live session's name, which a 
 | Logins that end each other's sessions, and log out | 6.1.197 | 3,793, and no hang |
 | The same, but they just close | 6.1.197 | 3,785, and no hang |
 | Logins and logouts under the name of a session that has reads and writes in flight, and keeps closing | 6.1.197 | 2,976, and no hang |
-| **Resets beside such a session** | 6.1.197 | **It hung at the 176th** |
+| **Resets beside such a session** | 6.1.197 | **It hung after 175** |
 | The same | 6.12.124 | 2,565, and no hang |
 
 So the guess found no support. The unchanged product did not hang it again either, in 2,200 lone mounts at 0 to 50 ms a write. That the tester's hangs were this one is thus likely and not proved, and no oops was seen.
@@ -36,3 +36,4 @@ A reset is still sent when no login has proved a fence: its first fencer has die
 An ORDERED command looked like a better barrier, since LIO has it wait for the commands of all sessions, even closing ones. But 6.1 does not count an aborted or stopped command out of `non_ordered`. One such, and the barrier would stop the LUN for good. That was read and not tried.
 
 **Test.** `neither_a_trial_nor_a_proved_fence_resets_lio_and_that_fence_outlasts_a_held_write`, in `crates/cluster/tests/simulated/weak_swaps.rs`, counts the resets. The stand-in does not hang.
+The test of a lone mount's trial, in `tests/commands/check_disk.rs`, had used LIO as its disk that lists no task management. It now has the fault `lists_no_task_management`.

@@ -28,7 +28,7 @@ To insist on each login was tried, and undone. In the failing test the fence the
 ## Test
 
 `disk/tests/failover.rs`: `writes_that_a_fenced_node_has_left_on_the_wire_do_not_land_when_the_reservation_is_cleared` and the two after it. The last is expected to fail.
-A login without a secret is one request, so one that has waited at a hung controller ends the session if it is taken up first. That is luck, and the test tries 16 seeds.
+A login without a secret is one request, so one that has waited at a hung controller ends the session if it is taken up first. With the test's one seed and fixed wait, the controller always came round just before the login's turn, so the bug no longer showed. The wait now varies by 10 ms, over 16 seeds.
 `cluster/tests/simulated/failovers.rs`: `a_write_on_the_wire_does_not_land_after_the_replay…`.
 
 ## Cost

@@ -90,5 +90,5 @@ On the real LIO, of Linux 6.1 unless said, in an emulated guest on a busy machin
 
 ## Not done
 
-- Sixteen nodes or more have not run on the real LIO, only 64 in the simulator.
+- More than [sixteen nodes](../checks/the-turns-on-the-real-lio.md) have not run on the real LIO, only 64 in the simulator.
 - The turns are not fair, and all sectors share one. If a slow target makes that hurt, let a flag's key say which sectors it is for, so that keepers do not hold up the view.
