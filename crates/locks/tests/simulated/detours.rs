@@ -152,3 +152,65 @@ fn the_loss_of_a_whole_rack_holds_up_nothing_that_it_did_not_hold() {
         });
     }
 }
+
+/// Has each of `nodes` begin a walk every 10 ms or so for `time`. A walk takes four free locks in a row. Returns their times.
+async fn walks(nodes: &[Rc<Node>], time: Duration) -> Vec<Duration> {
+    let end = sim::elapsed() + time;
+    let work = |node: &Rc<Node>| {
+        node.run(async move |node| {
+            let mut walks = Vec::new();
+            while sim::elapsed() < end {
+                sleep(Duration::from_micros(random() % if time < ms(1000) { 20_000 } else { 100_000 })).await;
+                let (node, since) = (node.clone(), now());
+                walks.push(spawn(async move {
+                    for _ in 0..4 {
+                        node.touch(key(random()), Shared).await;
+                    }
+                    since.elapsed()
+                }));
+            }
+            join_all(walks).await
+        })
+    };
+    join_all(nodes.iter().map(work)).await.concat()
+}
+
+/// Has each of `nodes` stall twice a second or so for up to `stall_max` ms, for `time`.
+async fn stall(nodes: &[Rc<Node>], stall_max: u64, time: Duration) {
+    let end = sim::elapsed() + time;
+    let stall = async |node: &Rc<Node>| {
+        while sim::elapsed() < end {
+            sleep(ms(random() % 1000)).await;
+            node.host.pause();
+            sleep(ms(random() % stall_max)).await;
+            node.host.resume();
+        }
+    };
+    join_all(nodes.iter().map(stall)).await;
+}
+
+#[test]
+fn trial() {
+    for (early, late) in [(1, 1), (100, 1), (100, 15), (15, 15), (50, 50), (150, 150)] {
+        let mut line = format!("stalls {early:3} then {late:3}:");
+        for seed in 0..3 {
+            line += &Sim::new(seed).block_on(async {
+                let farm = Farm::new(32).await;
+                let nodes = join_all((0..32).map(|index| farm.mount(Farm::host(index)))).await;
+                let nodes = Vec::from_iter(nodes.into_iter().flatten());
+                farm.settle(&nodes).await;
+                let (victims, healthy) = nodes.split_at(2);
+                futures::join!(stall(&nodes, early, ms(2000)), walks(healthy, ms(3000)));
+                let count = || (sum(healthy, |it| it.takeovers), healthy.iter().map(|node| node.sent("roll_call")).sum::<u64>());
+                let before = count();
+                futures::join!(stall(&nodes, late, ms(7000)), walks(healthy, ms(7500)));
+                let after = count();
+                victims.iter().for_each(|it| it.host.pause());
+                let ((), times) = futures::join!(stall(healthy, late, ms(600)), walks(healthy, ms(600)));
+                let slow = times.iter().filter(|it| **it > ms(50)).count();
+                format!(" | max {:3} slow {slow:3} takes {:4} calls {:5}", times.iter().max().unwrap().as_millis(), after.0 - before.0, after.1 - before.1)
+            });
+        }
+        println!("{line}");
+    }
+}
