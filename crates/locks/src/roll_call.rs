@@ -39,13 +39,6 @@ const REST_HALF_LIFE: Duration = Duration::from_secs(2);
 /// A verdict after this long without one belongs to another incident.
 const CALM: Duration = Duration::from_secs(10);
 
-fn setting(name: &str) -> Option<u64> {
-    std::env::var(name).ok()?.parse().ok()
-}
-static CALM_MS: std::sync::LazyLock<Option<u64>> = std::sync::LazyLock::new(|| setting("CALM_MS"));
-static NEWS: std::sync::LazyLock<Option<u64>> = std::sync::LazyLock::new(|| setting("NEWS"));
-static HURRY: std::sync::LazyLock<Option<u64>> = std::sync::LazyLock::new(|| setting("HURRY"));
-
 #[derive(Default)]
 pub(crate) struct RollCall {
     last_verdict: Cell<Instant>,
@@ -122,10 +115,7 @@ pub(crate) async fn run(node: Rc<Node>) {
         roll_call.rest(began.elapsed().saturating_sub(length));
         let round = roll_call.round.get();
         roll_call.round.set(round + 1);
-        let mut requests = node.with(|state| state.cache.take_overdue(&mut mark));
-        if HURRY.is_some() && node.with(|state| state.post.detours.is_anybody_slow()) {
-            requests = node.with(|state| state.cache.take_overdue(&mut mark));
-        }
+        let requests = node.with(|state| state.cache.take_overdue(&mut mark));
         let mut overdue = BTreeSet::from_iter(requests.into_iter().map(|partition| (partition, None)));
         let questions = roll_call.questions.borrow();
         // A holder has been waited for already.
@@ -133,24 +123,11 @@ pub(crate) async fn run(node: Rc<Node>) {
         overdue.extend(due.map(|(subject, _)| *subject));
         node.waits.ring_if(|| !questions.is_empty());
         drop(questions);
-        if let Some(half_life) = *CALM_MS && overdue.is_empty() {
-            let left = 0.5f64.powf(length.as_secs_f64() * 1e3 / half_life as f64);
-            roll_call.stretch.update(|(stretch, when)| (stretch.mul_f64(left), when));
-        }
-        let skipped = node.with(|state| std::mem::take(&mut state.post.detours.skipped_by_others));
         // Only then may a detour be written on the disk.
         if node.cluster.has_feature(Feature::Racks) && roll_call.length() < ROUND_USELESS {
             give_verdicts(&node);
             overdue.iter().for_each(|(partition, _)| node.with(|state| state.avoid_slow_keepers(*partition)));
             whom_to_call(&node, &overdue).into_iter().for_each(|peer| call(&node, peer));
-            for peer in skipped.into_iter().filter(|it| NEWS.is_some() && *it != node.cluster.me()) {
-                if !roll_call.open.borrow().contains_key(&peer) {
-                    call(&node, peer);
-                    if *NEWS == Some(2) {
-                        node.with(|state| state.post.detours.set_slow(peer, true));
-                    }
-                }
-            }
         }
     }
 }

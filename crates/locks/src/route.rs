@@ -33,7 +33,6 @@ pub(crate) struct Detours {
     learned_at: FxHashMap<Partition, Instant>,
     /// The active members that do not answer this node (see `roll_call`).
     slow: Vec<NodeId>,
-    pub skipped_by_others: Vec<NodeId>,
     /// The partitions in which this node has lately undone an earlier choice. Nodes that
     /// disagree on who is slow could otherwise take a partition from each other for ever.
     overruled: FxHashSet<Partition>,
@@ -64,8 +63,6 @@ impl Detours {
         let Some(keepers) = keepers.flatten() else { return false };
         self.known.insert(partition, (epoch, keepers));
         self.learned_at.insert(partition, now());
-        let skipped = placement.candidates(partition).iter().zip(0..).filter(|(_, place)| epoch.detour >> place & 1 == 1);
-        self.skipped_by_others.extend(skipped.map(|(node, _)| *node));
         true
     }
 
