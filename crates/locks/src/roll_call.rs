@@ -6,7 +6,8 @@
 //!
 //! Rounds are counted and not timed, so a stall of this node is one round however long it lasts. They grow longer
 //! whenever a node that was late turns out to be alive. So among busy nodes each one raises a false alarm only now and
-//! then, and calls the others seldom.
+//! then, and calls the others seldom. They shrink while nothing is overdue, so a busy spell that is over does not slow the
+//! verdict on a death.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,7 +34,7 @@ const ROUNDS_ALLOWED: u64 = 2;
 /// Rounds grow shorter again by one part in this many of the time that passes: a millisecond each second.
 const RECOVERY: u32 = 1000;
 
-/// They also lose half of their stretch for each time this long in which there was no round at all.
+/// They also lose half of their stretch for each time this long in which nothing was overdue.
 const REST_HALF_LIFE: Duration = Duration::from_secs(2);
 
 /// A verdict after this long without one belongs to another incident.
@@ -92,10 +93,10 @@ impl RollCall {
         ROUND_MIN + stretch.saturating_sub(when.elapsed() / RECOVERY)
     }
 
-    /// Notes that this node has waited for nobody for so long. What it has learned of busy nodes may be long over.
+    /// Notes that nothing has been overdue for so long. What this node has learned of busy nodes may be long over.
     fn rest(&self, time: Duration) {
-        let halvings = time.div_duration_f64(REST_HALF_LIFE) as u32;
-        self.stretch.update(|(stretch, when)| (stretch / (1 << halvings.min(16)), when));
+        let share = (-time.div_duration_f64(REST_HALF_LIFE)).exp2();
+        self.stretch.update(|(stretch, when)| (stretch.mul_f64(share), when));
     }
 
     fn stretch_by(&self, quarters: u32) {
@@ -110,9 +111,8 @@ impl RollCall {
 pub(crate) async fn run(node: Rc<Node>) {
     let (roll_call, mut mark) = (&node.roll_call, Default::default());
     loop {
-        let (length, began) = (roll_call.length(), now());
-        node.waits.wait(length).await;
-        roll_call.rest(began.elapsed().saturating_sub(length));
+        let began = now();
+        node.waits.wait(roll_call.length()).await;
         let round = roll_call.round.get();
         roll_call.round.set(round + 1);
         let requests = node.with(|state| state.cache.take_overdue(&mut mark));
@@ -123,6 +123,9 @@ pub(crate) async fn run(node: Rc<Node>) {
         overdue.extend(due.map(|(subject, _)| *subject));
         node.waits.ring_if(|| !questions.is_empty());
         drop(questions);
+        if overdue.is_empty() {
+            roll_call.rest(began.elapsed());
+        }
         // Only then may a detour be written on the disk.
         if node.cluster.has_feature(Feature::Racks) && roll_call.length() < ROUND_USELESS {
             give_verdicts(&node);

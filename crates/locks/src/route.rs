@@ -97,13 +97,12 @@ impl Detours {
             candidates.iter().zip(0..).map(|(node, place)| u32::from(self.slow.contains(node)) << place);
         let slow: u32 = bits.sum();
         let is_possible = |skipped| keepers_without(candidates, skipped).is_some();
+        let is_settled = self.learned_at.get(&partition).is_some_and(|it| it.elapsed() >= SETTLED);
         let skipped = match slow | last & SKIPPED {
+            // Whoever was slow that long ago must not use up the room for a second death.
+            _ if is_settled && is_possible(slow) => slow,
             both if is_possible(both) => both,
-            _ if last >> CANDIDATES_MAX >= HASTY_DETOURS_MAX
-                && self.learned_at[&partition].elapsed() < SETTLED =>
-            {
-                return None;
-            }
+            _ if last >> CANDIDATES_MAX >= HASTY_DETOURS_MAX => return None,
             _ if is_possible(slow) && self.overruled.insert(partition) => slow,
             _ => return None,
         };
@@ -127,19 +126,43 @@ mod tests {
 
     use super::*;
 
+    fn placement() -> Placement {
+        let member = |slot| Member {
+            node: NodeId { slot: Slot(slot), generation: 1 },
+            standing: Standing::Active,
+            traits: Default::default(),
+        };
+        Placement::empty(1).next(&View {
+            number: 1,
+            members: (0..100).map(member).collect(),
+            ..View::default()
+        })
+    }
+
+    #[test]
+    fn old_false_alarms_do_not_bar_the_way_round_two_deaths() {
+        Sim::new(0).block_on(async {
+            let (placement, partition, mut node) = (placement(), Partition(0), Detours::default());
+            node.learn(
+                &placement,
+                partition,
+                Epoch { view: 1, detour: HASTY_DETOURS_MAX << CANDIDATES_MAX | 0b100 },
+            );
+            allmend_env::sleep(SETTLED).await;
+            let candidates = placement.candidates(partition);
+            for dead in &candidates[..2] {
+                node.set_slow(*dead, true);
+                let epoch = node.choose(&placement, partition).expect("no detour");
+                node.learn(&placement, partition, epoch);
+            }
+            assert_eq!(node.get(partition).unwrap().1[..], candidates[2..]);
+        });
+    }
+
     #[test]
     fn a_crowd_that_finds_every_keeper_busy_soon_leaves_the_partition_where_it_is() {
         Sim::new(0).block_on(async {
-            let member = |slot| Member {
-                node: NodeId { slot: Slot(slot), generation: 1 },
-                standing: Standing::Active,
-                traits: Default::default(),
-            };
-            let placement = Placement::empty(1).next(&View {
-                number: 1,
-                members: (0..100).map(member).collect(),
-                ..View::default()
-            });
+            let placement = placement();
             let (partition, mut epoch, mut node) =
                 (Partition(0), Epoch { view: 1, detour: 0 }, Detours::default());
             for _ in 0..100 {

@@ -152,3 +152,46 @@ fn the_loss_of_a_whole_rack_holds_up_nothing_that_it_did_not_hold() {
         });
     }
 }
+
+/// Has each of `nodes` begin walks for `time`, up to `gap_max` apart. A walk takes four free locks in a row. Returns their times.
+async fn walks(nodes: &[Rc<Node>], gap_max: Duration, time: Duration) -> Vec<Duration> {
+    let end = sim::elapsed() + time;
+    let work = |node: &Rc<Node>| {
+        node.run(async move |node| {
+            let mut walks = Vec::new();
+            while sim::elapsed() < end {
+                sleep(Duration::from_micros(random() % gap_max.as_micros() as u64)).await;
+                let (node, since) = (node.clone(), now());
+                walks.push(spawn(async move {
+                    for _ in 0..4 {
+                        node.touch(key(random()), Shared).await;
+                    }
+                    since.elapsed()
+                }));
+            }
+            join_all(walks).await
+        })
+    };
+    join_all(nodes.iter().map(work)).await.concat()
+}
+
+#[test]
+fn a_busy_spell_that_is_over_does_not_slow_the_detours_round_the_dead() {
+    story(12, async |_, nodes| {
+        let (victims, healthy) = nodes.split_at(2);
+        let stall = async |node: &Rc<Node>| {
+            for _ in 0..5 {
+                sleep(ms(random() % 1000)).await;
+                node.host.pause();
+                sleep(ms(random() % 100)).await;
+                node.host.resume();
+            }
+        };
+        futures::join!(join_all(nodes.iter().map(stall)), walks(healthy, ms(20), ms(3000)));
+        walks(healthy, ms(100), ms(12_000)).await;
+        victims.iter().for_each(|it| it.host.pause());
+        let longest = walks(healthy, ms(20), ms(600)).await.into_iter().max().unwrap();
+        println!("{longest:?}");
+        assert!(longest < ms(80), "{longest:?}");
+    });
+}
