@@ -17,6 +17,7 @@ pub mod sim;
 mod task;
 pub mod threads;
 mod time;
+pub mod trace;
 mod turns;
 
 pub use alarm::{Alarm, sleep_until_exactly};
