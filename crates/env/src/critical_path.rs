@@ -138,12 +138,12 @@ pub fn call_ends() -> Option<[usize; 3]> {
 }
 
 /// A disk command in flight. Dropping it adds the step to the path that issued it.
-pub struct Waiting(Option<Box<(Path, Step)>>, #[allow(dead_code)] crate::trace::Span<fn() -> String>);
+pub struct Waiting(Option<Box<(Path, Step)>>);
 
 impl Waiting {
     /// Call it as the command is issued.
     pub fn on(step: Step) -> Self {
-        Self(ENABLED.get().then(|| Box::new((current().unwrap_or_else(|| Path::new(false)), step))), crate::trace::span(|| "disk".into()))
+        Self(ENABLED.get().then(|| Box::new((current().unwrap_or_else(|| Path::new(false)), step))))
     }
 }
 

@@ -17,7 +17,6 @@ pub mod sim;
 mod task;
 pub mod threads;
 mod time;
-pub mod trace;
 mod turns;
 
 pub use alarm::{Alarm, sleep_until_exactly};

@@ -79,9 +79,6 @@ fn spawn_boxed<T: 'static>(mut future: Pin<Box<dyn Future<Output = T>>>) -> Task
     if crate::sim::is_running() {
         return crate::sim::spawn_here(future);
     }
-    if crate::trace::tag() != 0 {
-        future = Box::pin(crate::trace::tagged(crate::trace::tag(), future));
-    }
     if critical_path::is_enabled() {
         future = Box::pin(critical_path::carry(future));
     }

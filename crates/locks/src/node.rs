@@ -54,10 +54,6 @@ pub(crate) struct Node {
     rerouted: Notify,
 }
 
-pub(crate) fn names(nodes: &[NodeId]) -> String {
-    nodes.iter().fold("@".into(), |all, it| format!("{all},{it}"))
-}
-
 /// Wakes one task, and costs next to nothing when it has been rung already.
 #[derive(Default)]
 pub(crate) struct Bell {
@@ -125,19 +121,6 @@ impl Node {
             reply.map(|reply| message::encode(&reply)).boxed_local()
         });
 
-        allmend_env::trace::event(format_args!("me {}", node.cluster.me()));
-        if !allmend_env::is_simulated() {
-            node.run(async {
-                loop {
-                    let began = now();
-                    sleep(Duration::from_millis(10)).await;
-                    let late = began.elapsed().saturating_sub(Duration::from_millis(11));
-                    if late > Duration::from_millis(15) {
-                        allmend_env::trace::log(late, 0, format_args!("lag"));
-                    }
-                }
-            });
-        }
         node.run(node.clone().follow_views());
         node.run(node.clone().work());
         node.run(node.clone().tick());
@@ -183,9 +166,6 @@ impl Node {
     fn catch_up(&self) {
         let view = self.cluster.view();
         if view.number > self.state.borrow().post.placement.view_number {
-            let odd = view.members.iter().filter(|it| it.standing != allmend_cluster::Standing::Active);
-            let odd = Vec::from_iter(odd.map(|it| format!("{:?}", it.standing).remove(0)));
-            allmend_env::trace::event(format_args!("view {} {}{} {}", view.number, view.members.len(), String::from_iter(odd), self.roll_call.length().as_millis()));
             self.with(|state| state.adopt(&view));
             self.progress.notify_waiters();
         }
@@ -296,10 +276,7 @@ impl Node {
         // Without its holder nothing can be made durable, so the lock stays until the node has gone.
         let Some(holder) = self.holder.upgrade() else { return };
         failpoint("locks.handoff.before_surrender").await;
-        let value = allmend_env::trace::tagged(allmend_env::random() >> 1, Box::pin(async {
-            let _span = allmend_env::trace::span(|| format!("down {key}"));
-            holder.downconvert(key, held, keep).await
-        })).await;
+        let value = holder.downconvert(key, held, keep).await;
         failpoint("locks.handoff.after_surrender").await;
         self.with(|state| state.cache.downconverted(&mut state.post, key, value));
         self.progress.notify_waiters();

@@ -69,8 +69,6 @@ impl Node {
     pub(crate) async fn ask_keeper(&self, question: fn(Key) -> Call, key: Key, age: Age) -> Vec<NodeId> {
         let partition = self.placement().partition_of(key);
         let mut pause = pauses(RETRY_DELAY);
-        let keepers = self.route(partition).1;
-        let _span = allmend_env::trace::span(|| format!("ask {key} {} {} {}", question(key).kind(), partition.0, crate::node::names(&keepers)));
         loop {
             let _watched = Question::new(self, partition, None);
             let (route, keepers) = self.route(partition);

@@ -101,8 +101,7 @@ impl RollCall {
 
     fn stretch_by(&self, quarters: u32) {
         if self.stretched_in.replace(self.round.get()) != self.round.get() || quarters > 1 {
-            let cap = allmend_env::trace::setting("ROUND_CAP").map_or(ROUND_MAX, Duration::from_millis);
-            let longer = cap.min(self.length() + self.length() * quarters / 4);
+            let longer = ROUND_MAX.min(self.length() + self.length() * quarters / 4);
             self.stretch.set((longer - ROUND_MIN, now()));
         }
     }
@@ -143,7 +142,6 @@ fn give_verdicts(node: &Node) {
         let is_slow = round.get() >= call.round + ROUNDS_ALLOWED && last_answered.get() >= call.round;
         if is_slow && placement.is_active(*peer) && !std::mem::replace(&mut call.is_slow, true) {
             reached("a keeper was found slow");
-            allmend_env::trace::event(format_args!("slow {peer} {}", node.roll_call.length().as_millis()));
             node.with(|state| {
                 if node.roll_call.last_verdict.replace(now()).elapsed() > CALM {
                     state.post.detours.forget_quarrels();

@@ -51,12 +51,7 @@ pub(crate) async fn run(node: Rc<Node>, partition: Partition) {
     while let Some(plan) = node.with_newest_view(|state| state.keeper.plan(&state.post, partition)) {
         let takeover = Takeover { node: &node, plan };
         let attempt = async {
-            let attempt = async {
-                let _span = allmend_env::trace::span(|| format!("take {} {}", partition.0, takeover.plan.epoch.detour));
-                allmend_env::trace::event(format_args!("begin {}", takeover.plan.epoch.detour));
-                takeover.attempt().await
-            };
-            match allmend_env::trace::tagged(allmend_env::random() >> 1, Box::pin(attempt)).await {
+            match takeover.attempt().await {
                 Ok(()) => {}
                 Err(Failure::Overtaken) => reached("a takeover was overtaken"),
                 Err(Failure::Refused) => sleep(RETRY_DELAY).await,

@@ -59,14 +59,13 @@ pub struct Client<'a> {
     user: User,
     worker: &'a mut Worker,
     due: Option<Instant>,
-    calls: usize,
 }
 
 impl<'a> Client<'a> {
     /// `None` while the node is down.
     pub fn new(site: &'a Site, worker: &'a mut Worker, node: usize, due: Option<Instant>) -> Option<Self> {
         let mount = site.nodes[node].mount()?;
-        Some(Client { site, mount, directory: 0, dice: Dice(0), user: User::ROOT, worker, due, calls: 0 })
+        Some(Client { site, mount, directory: 0, dice: Dice(0), user: User::ROOT, worker, due })
     }
 
     /// Makes the calls that follow as `user`.
@@ -184,12 +183,6 @@ impl<'a> Client<'a> {
         let result = make(self.mount.root.as_fd(), &mut self.worker.buffer);
         let ended = Instant::now();
         let wait = ended - self.due.map_or(began, |due| due.min(began));
-        if wait > Duration::from_millis(40) && self.mount.healthy() {
-            let (thread, late) = (rustix::thread::gettid().as_raw_nonzero(), (wait - (ended - began)).as_millis());
-            let text = format_args!("sys {} {thread} {} {} {late} {} {path}", call.name().replace(' ', "_"), self.me().node, self.directory, self.calls);
-            allmend_env::trace::log(ended - began, 0, text);
-        }
-        self.calls += 1;
         self.due = self.due.map(|due| due + CALL_SPACING);
 
         let (call, answer) = match result {

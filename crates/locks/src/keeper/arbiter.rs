@@ -68,16 +68,6 @@ struct Waiter {
     is_overdue: bool,
     /// How many later requests have gone ahead of it.
     passed: u8,
-    traced: (Key, std::time::Instant, Vec<NodeId>),
-}
-
-impl Drop for Waiter {
-    fn drop(&mut self) {
-        let (key, since, blockers) = &self.traced;
-        if since.elapsed().as_millis() > 20 {
-            allmend_env::trace::log(since.elapsed(), 0, format_args!("queue {key} {} {}", self.node, crate::node::names(blockers)));
-        }
-    }
 }
 
 impl Waiter {
@@ -219,7 +209,7 @@ impl Lock<'_> {
                 self.replica.tell(self.post, creator, self.key, news);
             }
         }
-        let waiter = Waiter { node, request, stalled: false, is_overdue: false, passed: 0, traced: (self.key, std::time::Instant::now(), Vec::new()) };
+        let waiter = Waiter { node, request, stalled: false, is_overdue: false, passed: 0 };
         match self.queue.waiters.iter().position(|waiter| waiter.node == node) {
             None => self.queue.join(waiter),
             Some(place) if self.queue.waiters[place].request.ticket < request.ticket => {
@@ -453,13 +443,6 @@ impl Lock<'_> {
             return;
         }
         let placement = self.post.placement.clone();
-        for waiter in &mut self.queue.waiters {
-            let holdings = self.replica.table.holdings(self.key).iter();
-            let blockers = Vec::from_iter(holdings.filter(|it| waiter.is_blocked_by(it, &placement)).map(|it| it.node));
-            if !blockers.is_empty() {
-                waiter.traced.2 = blockers;
-            }
-        }
         let next = self.next_place().map(|place| &self.queue.waiters[place]).zip(self.recall_for_next());
         let mut recalls = Vec::new();
         for holding in self.replica.table.holdings_mut(self.key) {
