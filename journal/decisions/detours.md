@@ -79,6 +79,6 @@ The 1,820 comes from one stall of 2.8 s, whose cause I do not know, so it is no 
 
 A pause costs less, but nothing like 50 ms, and for a kill these runs show no gain. **The causes were not found.** Waits of 550 ms are as long as the recovery, so those calls needed something that the dead held, and no keeper's patience explains them.
 Guesses, none of them checked: locks that the dead had prefetched, or had taken as a directory's owner or in a sweep; or a step that is charged for its earlier call elsewhere. The shorter waits may come from rounds that the cold start had stretched, since the warm-up was only 3 s.
-The next step is to log the lock behind each wait of over 50 ms.
+[A later trace](what-untouched-files-wait-for.md) bore out the stretched rounds.
 
 With 16 idle nodes, unoptimised and on a machine with a load of 100, the last of 48 untouched files was reached 127 ms after a pause and 109 ms after a cut, in one trial each. A partition and a loss of power were not measured under load.
