@@ -66,8 +66,8 @@ impl Trials for Initiator {
         Ok(findings)
     }
 
-    async fn try_swaps(&self, scratch_offset: u64) -> Result<Finding> {
-        race::try_swaps(self, scratch_offset).await
+    async fn try_swaps(&self, scratch_offset: u64, has_rival_out_of_turn: bool) -> Result<Finding> {
+        race::try_swaps(self, scratch_offset, has_rival_out_of_turn).await
     }
 
     async fn try_second_address(&self, source: IpAddr) -> Result<Finding> {
@@ -316,6 +316,10 @@ impl Initiator {
     }
 
     async fn try_reset(&self) -> Result<Verdict> {
+        // No setting of LIO's refuses one, and it can hang for good if a connection closes meanwhile.
+        if self.shared.session.0.vendor.get() == Vendor::Lio {
+            return Ok(Verdict::Met);
+        }
         self.shared.session.0.on_trial_until.set(now() + DISTURBANCE);
         match self.shared.session.0.send_reset().await {
             Err(Error::Rejected(why)) => Ok(Verdict::Unmet(format!(

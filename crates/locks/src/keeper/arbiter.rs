@@ -14,14 +14,14 @@ use rustc_hash::FxHashMap;
 
 use super::replica::Replica;
 use super::table::Holding;
-use super::values::Values;
+use super::values::Term;
 use crate::key::{Key, Level, Mode};
 use crate::lingering;
 use crate::message::{
-    Change, Epoch, Grant, Grantee, Obstacle, Recall, Request, Ticket, ToHolder, ToKeeper, Urge,
+    Change, Epoch, Grant, Grantee, Message, Obstacle, Recall, Request, Ticket, ToHolder, ToKeeper, Urge,
 };
 use crate::placement::Placement;
-use crate::post::Post;
+use crate::post::{Pace, Post};
 
 /// How often a request lets a later one go first.
 const PASSED_MAX: u8 = 8;
@@ -30,7 +30,7 @@ const PASSED_MAX: u8 = 8;
 pub(crate) struct Arbiter {
     pub epoch: Epoch,
     queues: FxHashMap<Key, Queue>,
-    values: Values,
+    term: Term,
 }
 
 /// The requests for one key.
@@ -89,8 +89,8 @@ impl Waiter {
 }
 
 impl Arbiter {
-    pub(crate) fn new(epoch: Epoch) -> Self {
-        Self { epoch, queues: FxHashMap::default(), values: Values::default() }
+    pub(crate) fn new(post: &mut Post, epoch: Epoch) -> Self {
+        Self { epoch, queues: FxHashMap::default(), term: post.values.begin_term() }
     }
 
     pub(crate) fn queues(&self) -> usize {
@@ -146,7 +146,7 @@ impl Arbiter {
     /// Lets `event` work on one key, and then sends whatever grants, refusals and recalls follow from it.
     fn decide(&mut self, replica: &mut Replica, post: &mut Post, key: Key, event: impl FnOnce(&mut Lock)) {
         let queue = self.queues.remove(&key).unwrap_or_default();
-        let mut lock = Lock { key, queue, values: &mut self.values, replica, post };
+        let mut lock = Lock { key, queue, term: self.term, replica, post };
         event(&mut lock);
         lock.settle();
         if !lock.queue.waiters.is_empty() || lock.queue.sticky.is_some() {
@@ -171,7 +171,7 @@ pub(crate) fn pinners(
 struct Lock<'a> {
     key: Key,
     queue: Queue,
-    values: &'a mut Values,
+    term: Term,
     replica: &'a mut Replica,
     post: &'a mut Post,
 }
@@ -192,13 +192,15 @@ impl Lock<'_> {
             }
             return;
         }
-        // A key that the table does not list may still be with its creator, who took it without telling
-        // anyone.
-        if self.holdings().is_empty()
+        // A key that the table lists for no member may still be with its creator, who took it without telling anyone. Rows of
+        // the dead say nothing of that: each keeper has its own, by the deaths that it has seen.
+        if !self.holdings().iter().any(|holding| self.post.placement.is_member(holding.node))
             && let Some(creator) = self.key.born.filter(|creator| *creator != node)
             && self.post.placement.is_member(creator)
         {
-            let has_let_go = self.post.let_go.get(&creator).is_some_and(|marks| marks.cover(self.key));
+            // Nobody sends a value while the creator has the key by birth.
+            let has_let_go = self.post.values.get(self.term, self.key).is_some()
+                || self.post.let_go.get(&creator).is_some_and(|marks| marks.cover(self.key));
             let level = if has_let_go { Level::Shared } else { Level::Exclusive };
             self.replica.apply(self.post, self.key, Change::Set(creator, Ticket::BIRTH, level));
             if has_let_go {
@@ -244,7 +246,11 @@ impl Lock<'_> {
 
     /// Lowers what the table lists for `node`, unless the release is older than that.
     fn release(&mut self, node: NodeId, ticket: Ticket, level: Level, value: Option<(Epoch, Bytes)>) {
-        let Some(holding) = self.replica.table.holding(self.key, node) else { return };
+        let holding = self.replica.table.holding(self.key, node);
+        if level == Level::Shared && holding.is_none_or(|holding| holding.level == level) {
+            return value.into_iter().for_each(|offer| self.take_offer(offer));
+        }
+        let Some(holding) = holding else { return };
         if holding.ticket > ticket || holding.level <= level {
             return;
         }
@@ -254,23 +260,32 @@ impl Lock<'_> {
         if holding.level == Level::Exclusive
             && let Some((_, value)) = value.filter(|(epoch, _)| *epoch == self.replica.epoch)
         {
-            self.values.insert(self.key, &value);
+            self.post.values.insert(self.term, self.key, &value);
         }
         self.replica.apply(self.post, self.key, Change::Set(node, holding.ticket, level));
         if level == Level::Nothing {
-            self.unlist_lone_creator();
+            self.audit_lone_creator();
         }
     }
 
-    /// Drops an entry that says less than none would. A creator that was listed unasked sends no release. One that is silent
-    /// stays, since it could not be asked again, and would count as a writer.
-    fn unlist_lone_creator(&mut self) {
+    /// Keeps a value from a node that goes on reading, unless the view or the detour has changed since (see `cache::offers`).
+    fn take_offer(&mut self, (made_in, value): (Epoch, Bytes)) {
+        if made_in == self.post.epoch(self.post.placement.partition_of(self.key)) {
+            reached("a keeper took an offered value");
+            self.post.values.insert(self.term, self.key, &value);
+        }
+    }
+
+    /// Tells a creator that is left alone in the table that it is listed. One that was listed unasked would send no release.
+    ///
+    /// Only that release may end its row. A keeper of an earlier version takes a dead node's row for proof that the creator has
+    /// none to lose. And a value that the creator sent before a writer passed it would be taken if it were listed anew.
+    fn audit_lone_creator(&mut self) {
         if let [Holding { node, ticket: Ticket::BIRTH, level: Level::Shared, .. }] = *self.holdings()
-            && self.key.born == Some(node)
-            && self.post.placement.is_responsive(node)
             && self.queue.waiters.is_empty()
         {
-            self.replica.apply(self.post, self.key, Change::Set(node, Ticket::BIRTH, Level::Nothing));
+            let audit = ToHolder::Audit(Ticket::BIRTH, Level::Shared);
+            self.post.send(node, Pace::Lazy, Message::ToHolder(self.key, self.replica.epoch, audit));
         }
     }
 
@@ -287,14 +302,22 @@ impl Lock<'_> {
         self.mark_stalled();
         if let Some((mode, grantees)) = self.take_grantees() {
             let value = match mode {
-                Mode::Shared => self.values.get(self.key),
-                Mode::Exclusive => self.values.remove(self.key),
+                Mode::Shared => self.post.values.get(self.term, self.key).or_else(|| self.call_for_value()),
+                Mode::Exclusive => self.post.values.remove(self.term, self.key),
             };
             self.grant(mode, value, grantees);
             self.mark_stalled();
         }
         self.turn_away();
         self.recall();
+    }
+
+    /// The empty value by which a grant asks for the real one (see `cache::offers`). What only one node reads is not worth a
+    /// message. Nor is every reader of a crowd asked, but one more each time that the crowd has doubled.
+    fn call_for_value(&self) -> Option<Bytes> {
+        let is_reader =
+            |holding: &&Holding| holding.level == Level::Shared && holding.ticket != Ticket::BIRTH;
+        self.holdings().iter().filter(is_reader).count().is_power_of_two().then(Bytes::new)
     }
 
     /// Lowers what a silent creator holds by birth, if its watermark has passed the key.

@@ -13,6 +13,7 @@
 //! - **Nobody is fenced for silence by a guardian that may be on the smaller side.** But no node stands back for a side that has
 //!   stopped beating (`rivals`).
 //! - **A tie goes against the node that has had trouble with more of its links.**
+//! - **Under strain a missing answer may only be late.** So those go who reach nobody that stays, and otherwise one node at most.
 //! - **An early verdict needs a majority of all members, who are trusted, and whose own links have been sound throughout.** It goes
 //!   by no report whose writer the judge has not seen beating.
 
@@ -30,6 +31,7 @@ use allmend_format::view::{Roster, State};
 pub(crate) use judge::judge_surveys;
 pub(crate) use report::take_part_in_surveys;
 
+use crate::Timing;
 use crate::cluster::Node;
 
 /// Calling many takes longer.
@@ -37,6 +39,17 @@ const TIME_PER_CALL: Duration = Duration::from_millis(10);
 
 /// After this many times a survey's length, the judge goes by the reports that it has.
 const JUDGE_PATIENCE: u32 = 3;
+
+/// No strain makes a survey's length more than this. With the time that it takes to open one, that keeps its verdict within the cap.
+const LENGTH_MAX: Duration = Timing::CAP.checked_div(JUDGE_PATIENCE + 2).unwrap();
+
+/// A first call reads the disk at both ends, so on a very slow one it needs this many of its round trips.
+const ROUND_TRIPS_PER_CALL: u32 = 8;
+
+/// The limit of a survey's length, in working time.
+fn length_limit(node: &Node) -> Duration {
+    LENGTH_MAX.max(node.me.terms.least_latency() * ROUND_TRIPS_PER_CALL)
+}
 
 fn candidates(roster: &Roster) -> Vec<NodeId> {
     roster.members().filter(|(_, state)| State::EVICTABLE.contains(state)).map(|(node, _)| node).collect()
@@ -50,7 +63,8 @@ fn may_sample(node: &Node) -> bool {
 /// How long an answer may take, for one who has so many `members` to call.
 fn survey_time(node: &Node, members: usize) -> Duration {
     let calls = if may_sample(node) { members.min(SAMPLE_MAX) } else { members };
-    (node.me.timing.partition_after + TIME_PER_CALL * calls as u32).mul_f64(node.unrest.stretch())
+    let usual = node.me.timing.partition_after + TIME_PER_CALL * calls as u32;
+    usual.mul_f64(node.me.stretch()).min(LENGTH_MAX).max(usual)
 }
 
 /// The report on `survey` in the `heartbeat` of `writer`, in either of its forms.

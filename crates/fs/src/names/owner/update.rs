@@ -9,6 +9,7 @@ use std::borrow::Cow;
 use allmend_env::{self as env, failpoint};
 use allmend_format::item::DirEntry;
 use allmend_format::{FileId, NodeId};
+use allmend_journal::Lsn;
 use allmend_locks::Mode;
 use serde::{Deserialize, Serialize};
 
@@ -80,7 +81,7 @@ enum Attempt {
 }
 
 impl Fs {
-    /// Has `owner` make `steps` in `dir`, as one.
+    /// Has `owner` make `steps` in `dir`, as one, once the transactions up to `prior` are durable.
     ///
     /// The first step gives a name to, or takes one from, a file that the caller has locked, and the caller knows
     /// that it has not been made yet. So if the owner dies, a look at that name tells whether the update happened.
@@ -90,10 +91,11 @@ impl Fs {
         dir: FileId,
         description: &Description,
         steps: &[Step<'_>],
+        prior: Lsn,
     ) -> Result<Verdict> {
         // That includes the resolving of any earlier link of these files, which a look would get wrong from now on.
         failpoint("fs.update.before_prepare_is_durable").await;
-        self.journal.durable(self.journal.last()).await?;
+        self.journal.durable(prior).await?;
         failpoint("fs.update.before_request").await;
         let witness = steps[0].file().expect("a step changes something");
         let is_too_old = self.cluster.protocol_with(owner).is_some_and(|it| it < RECEIPTED_UPDATE.since);
@@ -158,12 +160,15 @@ impl Fs {
         };
         let mut order = Order::new(asker, PendingRequest::Update(file), reading);
         order.receipt = receipt;
-        let serve = Box::pin(self.serve_update(order, dir, description, steps));
+        let (came_at, serve) = (env::now(), Box::pin(self.serve_update(order, dir, description, steps)));
         let verdict = match self.run_pending_request(asker, order.pending_request, serve).await {
             // The change may yet be replayed, so this node, which is stopping, must not deny it.
             Err(Error::Stopped) => self.fall_silent().await,
             verdict => verdict.unwrap_or(Verdict::Declined),
         };
+        if verdict == Verdict::Done {
+            self.note_pace(dir, came_at.elapsed());
+        }
         failpoint("fs.update.owner_before_answer").await;
         (verdict, Reading::now())
     }
@@ -182,7 +187,8 @@ impl Fs {
         for renewals in 0.. {
             match self.try_update(order, dir, &description, &steps).await? {
                 Attempt::Ended(verdict) => return Ok(verdict),
-                Attempt::Overtaken if renewals < RENEWALS_MAX => {}
+                // A batch that is due confirms it once and for all, and keeps the directory no longer for that.
+                Attempt::Overtaken if renewals < RENEWALS_MAX && !self.directories.batches.is_due(dir) => {}
                 Attempt::Overtaken | Attempt::Late => break,
             }
             let Some(renewed) = Box::pin(self.renew(order, dir)).await else { return Ok(Verdict::Declined) };
@@ -205,6 +211,7 @@ impl Fs {
         self.provisionally(async |provisional| {
             // One that is put off tells nobody anything, and so waits for no commit.
             let locked = provisional.load_unread(dir, guard).await?;
+            locked.ownership.note_request();
             if !order.is_in_term()
                 || self.may_be_read_unseen(&locked)
                 || !self.cluster.may_serve_at_once(order.asker)
@@ -292,7 +299,7 @@ impl Fs {
         }
         let lsn = self.commit(edits).await?;
         inodes.iter().for_each(|inode| inode.rests_on.set(lsn));
-        inodes[0].note_served(order.asker);
+        self.note_served(inodes[0], order.asker);
         self.counters.changes_served.update(|count| count + 1);
         Ok(true)
     }

@@ -15,6 +15,8 @@ mod races;
 mod resumed;
 mod ring;
 mod steps;
+mod terms;
+mod unresolved;
 
 use allmend_fs::{FileId, Fs, Rename};
 

@@ -183,10 +183,6 @@ impl Adapter {
         (answer, Some(admitted))
     }
 
-    fn is_own_thread(&self, thread: u32) -> bool {
-        self.cache.kernel.is_ours(thread) || self.following.is_walking(thread)
-    }
-
     /// Keeps a second try's `request`, which has done nothing yet, waiting as if it had not been let in. False if it is the node's own.
     pub(in crate::calls) async fn sit_out_hand_over(&self, request: &Request) -> bool {
         if self.is_own_thread(request.header.thread) {
@@ -291,7 +287,7 @@ impl Adapter {
             Kind::Look => self.file_of(request.inode()).is_some_and(|it| self.fs.unconfirmed(it).is_some()),
             _ => false,
         };
-        if !succession.risks.has_heard_from_disk(&self.fs) && is_risky() {
+        if !succession.hearing.has_heard_from_disk(&self.fs) && is_risky() {
             Box::pin(succession.hear_from_disk(&self.fs)).await;
             if self.fs.expect_not_stopped().is_err() && self.is_serving() {
                 // To begin it now would only keep the successor from carrying it out.
