@@ -3,12 +3,14 @@
 //! It is the only measure of overload. It is read from the disk, so a guardian, a joiner and a tool find the same, and need no
 //! past. One sick machine is no strain, whatever it states. Nothing here bears on safety.
 //!
-//! Two things cannot be stated, and count in the same measure. A writer of an earlier release, or on an old volume, states too
-//! little, so a stall that this judge has seen to end counts as stated. And a crowd that joins or leaves is about to lose time.
+//! Three things cannot be stated, and count in the same measure. A writer of an earlier release, or on an old volume, states too
+//! little, so a stall that this judge has seen to end counts as stated. A crowd that joins or leaves is about to lose time. And a
+//! slow network delays no heartbeat, and shows only in the suspects that clear themselves.
 
 use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -35,6 +37,8 @@ const SUSPECTS_SAMPLED: usize = 8;
 const STRETCH_MAX: f64 = 16.0;
 /// So many nodes that have lately joined, or begun to leave, count as one heartbeat's time lost.
 const CROWD: f64 = 64.0;
+/// A suspect that clears itself counts as so many of them, so it takes several.
+const JOINS_PER_FALSE_ALARM: f64 = CROWD / (SEVERAL - 1) as f64;
 /// Earlier releases count on being borne this many times as long for what they state.
 const UNDERSTATEMENT: u32 = 7;
 
@@ -48,6 +52,8 @@ pub(crate) struct Strain {
     /// How many have joined or begun to leave, up to the view that was counted last.
     crowd: Fading,
     counted: RefCell<Option<Rc<Roster>>>,
+    /// When each node was last counted for clearing itself. One sick node says nothing of the others, however often it does.
+    cleared: RefCell<BTreeMap<NodeId, Instant>>,
     /// The view in which the last wave of fences began, and until when another would count as its sequel.
     wave: Cell<(u64, Instant)>,
 }
@@ -101,7 +107,7 @@ impl Registrant {
         silence.view() >= view && silence.first_seen() < until
     }
 
-    /// Counts those that have joined, begun to leave, or been fenced since the last call.
+    /// Counts those that have joined, begun to leave, cleared themselves or been fenced since the last call.
     pub fn count_the_crowd(&self) {
         let roster = self.views.roster();
         let before = self.strain.counted.replace(Some(roster.clone()));
@@ -110,8 +116,16 @@ impl Registrant {
             Some(State::Absent) => state.is_trusted(),
             was => was == Some(State::Active) && *state == State::Leaving,
         };
-        let moving = roster.members().filter(is_moving).count();
-        self.strain.crowd.update(|lately| (lately + moving as f64).min(CROWD * STRETCH_MAX));
+        let mut count = roster.members().filter(is_moving).count() as f64;
+        let mut cleared = self.strain.cleared.borrow_mut();
+        cleared.retain(|_, at| at.elapsed() < HALF_LIFE * 2);
+        for (node, _) in before.members().filter(|(node, was)| was.is_suspected() && roster.trusts(*node)) {
+            if let Entry::Vacant(entry) = cleared.entry(node) {
+                entry.insert(now());
+                count += JOINS_PER_FALSE_ALARM;
+            }
+        }
+        self.strain.crowd.update(|lately| (lately + count).min(CROWD * STRETCH_MAX));
 
         let doubted = Vec::from_iter(before.members().filter(|(_, state)| !state.is_trusted()));
         if doubted.len() >= SEVERAL && doubted.iter().any(|(node, _)| roster.is_over(*node)) {
