@@ -17,6 +17,8 @@ Each member kept its own memory of *unrest*, took its own lateness off the other
 
 [One verdict](../decisions/one-verdict.md) for all judges, from what the heartbeats state, with a cap of 20 s in real time.
 
+The runs on many machines were not repeated.
+
 ## Tests
 
 `cluster/tests/simulated/sweep.rs`, `one_wave_of_early_fences_starts_no_second`, and `tools/models/check-verdict`.
