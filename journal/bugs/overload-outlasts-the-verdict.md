@@ -5,8 +5,9 @@
 | Load | What happens | Why |
 |---|---|---|
 | A disk whose commands take 0.5 s or more | A recovery takes over 30 s. | It is about 26 round trips in a row. |
-| Processors that are 10 to 30 times too slow | A recovery takes 30 to 110 s, and up to 3 of 128 healthy nodes are fenced. | The guardians are slow too. A node that is called by many runs its tasks in order, so its turns come 2 s apart. It then logs in again at each, and writes nothing. |
+| Processors that are 10 times too slow | A recovery can take over 30 s. Now and then a healthy node is fenced. | The guardians are slow too. A node that is called by many runs its tasks in order, so its turns come 2 s apart. It then logs in again at each, and writes nothing. |
+| 30 times too slow | A recovery takes minutes, and a fifth of the nodes are fenced. | Their turns come over 0.6 s apart, so [they can write nothing](a-slow-node-never-beat-again.md). |
 | Long stalls, on a volume without `early-fences` | One in eight of the stalled nodes is fenced. | A judge that has not seen the earlier stalls knows of no strain. Such a volume mounts only read-only. |
-| Messages that take up to 0.8 s, while nodes join | A healthy member is evicted. | Punctual heartbeats show no strain. Most likely a first call, which takes several round trips, outlasts the survey. |
+| Messages that take up to 0.8 s, while nodes join | In one run of ten, a healthy member is evicted. | Punctual heartbeats show no strain. Most likely a first call, which takes several round trips, outlasts the survey. |
 
 **Tests.** `crates/cluster/tests/simulated/sweep.rs`.
