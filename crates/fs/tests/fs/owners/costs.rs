@@ -95,6 +95,8 @@ fn a_publish_whose_new_names_are_presumed_absent_is_two_requests_in_all() {
                 fs.rename(dir, b"part", dir, frame, Rename::Replace).await.unwrap();
             })
         };
+        // The asker has just mounted, and its last calls about locks would be counted.
+        sleep(Duration::from_millis(20)).await;
         publish(b"first").await;
         assert_eq!(rise(&owner, "/cluster/messages_received", publish(b"second")).await, 2);
     });
