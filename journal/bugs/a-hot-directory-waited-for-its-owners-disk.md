@@ -67,9 +67,29 @@ An update that a listing has overtaken is confirmed twice with the directory unl
 
 The simulator alone would have chosen wrongly. Every one of its jobs polls, and in `hotdir` a tenth do.
 
+## On one machine: no gain, and a small loss
+
+64 real nodes with `--rejoin` on 32 quiet cores, in turn with `5d4ea73c`, 1 s of warm-up and 3 s measured. The first series is of `35dd6e06`, with two renewals, none, and none while a batch is due. The second is of `ca323637`, in the other order.
+
+| Thousands of operations a second | Before | After | Before | After |
+|---|--:|--:|--:|--:|
+| `hotdir` | 11.6, 12.4, 12.0 | 10.7, 10.9, 10.6 | 13.9, 12.7, 14.0 | 11.7, 14.0, 13.1 |
+| `parents` | 33.2, 32.3, 36.5 | 28.4, 27.1, 33.9 | 38.9, 37.6, 36.7 | 34.3, 36.2, 36.2 |
+| `mdtest` | 22.3, 21.7, 23.3 | 20.8, 19.3, 23.1 | 22.4, 22.2, 22.5 | 22.0, 21.7, 20.5 |
+| `mixed` | 18.1, 17.0, 20.4 | 18.3, 17.4, 18.6 | | |
+| `renames`: the typical rename, ms | 13.4, 13.4, 13.8 | 9.5, 10.8, 9.9 | | |
+| `farm --scale 0.005 --threads 8`, `--latency 3ms` | | | 43.5, 41.2, 42.6 | 42.1, 38.6, 43.4 |
+| Seconds that the host kept the cores waiting | 8, 20, 3 | 32, 34, 22 | 3, 6, 3 | 9, 13, 5 |
+
+A rename onto a contested name is a quarter faster. **But the medians of `hotdir`, `parents` and `mdtest` were 3 to 5% lower in the second series, and 7 to 15% in the first. That is not explained.**
+The host withheld more in every run of the new build, which may be the cause or an effect. Requests and messages for each operation are the same, and so is the simulator's own processor time for a frame. A profile of the owner in `hotdir` should come next.
+
+Neither build jammed there. The tester's script of 40 nodes on one core did not show its bug either, in one run of each: both made about 65 frames a second after the death, under one new owner. It had shown on a slower core.
+
 ## Tests
 
-`crates/fs/tests/fs/owners/jams.rs` has 192 renames onto as many names, with round trips of 24 ms. The longest waited for 9.4 s, and now for 0.35 s. Another test kills the owner among them. `terms.rs` has a test for each row of the second cause.
+`crates/fs/tests/fs/owners/jams.rs` has 192 renames onto as many names, with round trips of 24 ms. The longest waited for 9.4 s, and now for 0.35 s. Another test kills the owner among them. `terms.rs` has a test for each row of the second cause, and each fails without the fix.
+That of a batch's patience passed before too, since each name then had a timer of its own.
 
 ## What is left
 
