@@ -16,6 +16,7 @@ mod resumed;
 mod ring;
 mod steps;
 mod terms;
+mod unresolved;
 
 use allmend_fs::{FileId, Fs, Rename};
 
