@@ -38,7 +38,7 @@ A mix is made from cached bytes if they pass the blocks' sums. New files and ali
 
 **Any command counts as hearing from the disk.** A change begins only if the disk has answered within 4 ms, and only a read made for that purpose counted.
 So at 0.5 ms a command, every second write of a busy program waited for one, just after its last commit. We found that only because the counters showed 0.6 reads too many.
-A command counts from when it was sent, so an answer that waited in the socket of a paused node proves nothing.
+A command counted from when it was sent, so that an answer which waited in the socket of a paused node proved nothing. It [now counts from its answer](waits-of-a-change.md).
 
 ## What they gain
 
