@@ -84,11 +84,16 @@ struct Hall {
 
 impl Hall {
     async fn open(nodes: usize, confirm_within_ms: &[u64]) -> Self {
+        Self::with_preemption(nodes, confirm_within_ms, &[0, 4, 30]).await
+    }
+
+    /// Each kernel preempts its threads at one step in one of these `odds`, where zero stands for never.
+    async fn with_preemption(nodes: usize, confirm_within_ms: &[u64], odds: &[u64]) -> Self {
         let disk_host = Host::new("disk", Ipv4Addr::new(10, 0, 1, 1).into());
         let disk = SimDisk::with_controllers(disk_host, 1 << 30, 1);
         let plan = Plan { slots: Some(2 * nodes as u16), journal_bytes: Some(4 << 20) };
         allmend_fs::mkfs(&connect(&disk).await.expect("it is up"), plan, false).await.expect("it is blank");
-        let seats = Vec::from_iter((0..nodes).map(|index| Seat::new(index, confirm_within_ms)));
+        let seats = Vec::from_iter((0..nodes).map(|index| Seat::new(index, confirm_within_ms, odds)));
         let supervisors = seats.iter().map(|seat| env::spawn(seat.clone().supervise(disk.clone()))).collect();
         Self { disk_host, disk, seats, supervisors }
     }
@@ -135,12 +140,12 @@ async fn connect(disk: &SimDisk) -> Option<Disk> {
 }
 
 impl Seat {
-    fn new(index: usize, confirm_within_ms: &[u64]) -> Rc<Self> {
+    fn new(index: usize, confirm_within_ms: &[u64], odds: &[u64]) -> Rc<Self> {
         let [host, programs] = [("node", 1), ("kernel", 3)]
             .map(|(name, net)| Host::new(format!("{name}{index}"), [10, net, 0, index as u8].into()));
         programs.copy_clock(host);
         let release = pick(&[Release(6, 12), Release(6, 18)]);
-        let (preempt_one_in, preempt_max) = (pick(&[0, 4, 30]), Duration::from_millis(pick(&[1, 20])));
+        let (preempt_one_in, preempt_max) = (pick(odds), Duration::from_millis(pick(&[1, 20])));
         let settings = Settings {
             preempt_one_in,
             preempt_max,

@@ -27,10 +27,10 @@ const LINGERING: Duration = Duration::from_millis(300);
 /// How often a neighbour looks at its file.
 const LOOK_PERIOD: Duration = Duration::from_millis(3);
 
-/// Has `work` done on three mounts that confirm every change at once.
+/// Has `work` done on three mounts that confirm every change at once. No thread is preempted, which would pass for a round trip.
 fn in_hall<T>(work: impl AsyncFnOnce(&Hall) -> T) -> T {
     Sim::new(1).block_on(async {
-        let hall = Hall::open(3, &[0]).await;
+        let hall = Hall::with_preemption(3, &[0], &[0]).await;
         join_all(hall.seats.iter().map(|seat| seat.await_service())).await;
         let outcome = work(&hall).await;
         hall.close().await;
