@@ -108,3 +108,6 @@ A descriptor's kind is fixed at its `open`, before anybody knows whether it will
 ## Tests
 
 `tools/sim/tests/waits.rs` counts the round trips of system calls in virtual time. `crates/fs/tests/fs/owners/unresolved.rs` loses a resolving, and checks a rename's `ctime`.
+
+The counts first passed by luck. The model's kernel draws preemptions of up to 20 ms, and a heartbeat or a neighbour decided whether the disk was asked first. Shifted seeds showed both.
+Now no thread is preempted there, and each call follows another change at once. 30 of 30 shifts pass.

@@ -8,8 +8,8 @@ use libc::{O_EXCL, O_WRONLY};
 const OWN: Scene = Scene { shared: &[], is_owner: false, is_maker: true };
 const SHARED: Scene = Scene { shared: &["a"], ..OWN };
 
-/// Enough to have a commit under way, and an answer of the disk's that is fresh, at most times.
-const NEIGHBOURS: usize = 6;
+/// Enough to have a commit under way at most times, and too few to fill the journal's window.
+const NEIGHBOURS: usize = 3;
 
 const LARGE: Call = Write("a/f", 0..50_000, 1);
 
@@ -28,23 +28,19 @@ fn changes_of_names() -> [Case; 6] {
     ]
 }
 
-/// The read by which an idle node hears from its disk.
-const HEARING: u32 = 1;
-
 #[test]
 fn a_change_of_names_waits_for_one_commit() {
-    assert_eq!(changes_of_names().map(|it| round_trips(&it, OWN, 0)), [HEARING + 1; 6]);
+    assert_eq!(changes_of_names().map(|it| round_trips(&it, OWN, 0)), [1; 6]);
 }
 
 #[test]
 fn in_a_shared_directory_it_waits_for_the_owners_too_unless_no_link_changes() {
-    let commits = [2, 2, 2, 2, 2, 1];
-    assert_eq!(changes_of_names().map(|it| round_trips(&it, SHARED, 0)), commits.map(|it| HEARING + it));
+    assert_eq!(changes_of_names().map(|it| round_trips(&it, SHARED, 0)), [2, 2, 2, 2, 2, 1]);
 }
 
 #[test]
-fn a_busy_node_does_not_ask_a_slow_disk_whether_it_is_there() {
-    assert_eq!(round_trips(&case(&[LARGE], Set("a/f", Mode(0o600))), OWN, NEIGHBOURS), 1);
+fn a_slow_disk_that_has_just_answered_is_not_asked_whether_it_is_there() {
+    assert_eq!(round_trips(&case(&[LARGE], Set("a/f", Mode(0o600))), OWN, 0), 1);
 }
 
 #[test]

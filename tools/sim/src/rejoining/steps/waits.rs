@@ -9,7 +9,7 @@ use allmend_env::{Task, sleep, timeout};
 use allmend_kernel_model::Result;
 use futures::future::join_all;
 
-use super::{BYSTANDER, Case, Local, PATIENCE, RIVAL, Scene, Step, Trial, VICTIM};
+use super::{BYSTANDER, Call, Case, Local, PATIENCE, RIVAL, Scene, Step, Trial, VICTIM};
 use crate::rejoining::Hall;
 
 /// To the disk and back. Messages between nodes take next to nothing beside it.
@@ -50,7 +50,7 @@ fn trial<'a>(hall: &'a Hall, number: usize, case: &'a Case, scene: Scene) -> Tri
 }
 
 /// How many round trips to the disk the call of `case` waits for in a row, in the median. Meanwhile so many `neighbours` on its
-/// node keep changing files of their own.
+/// node keep changing files of their own. It follows another change at once, so the disk has just answered.
 pub fn round_trips(case: &Case, scene: Scene, neighbours: usize) -> u32 {
     in_hall(async |hall| {
         for seat in &hall.seats {
@@ -64,7 +64,7 @@ pub fn round_trips(case: &Case, scene: Scene, neighbours: usize) -> u32 {
             let work = Vec::from_iter((0..neighbours).map(|it| trial.keep_changing(it, is_over.clone())));
             // This brings the locks of the paths here.
             trial.view(VICTIM).await;
-            sleep(PAUSE).await;
+            trial.make(VICTIM, &Call::Write("b/.before", 0..1, 1)).await.expect("nothing has failed");
             let began = sim::elapsed();
             trial.make(VICTIM, &case.call).await.expect("nothing has failed");
             times.push(sim::elapsed() - began);
