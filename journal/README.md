@@ -130,7 +130,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [Modules for Ganesha and Samba](decisions/gateway-modules.md)
 - [The last rows: which prices were paid](decisions/the-last-rows.md)
 - [slices](decisions/slices.md): a node that is behind serves a few threads at a time.
-- [one-unit-of-code](decisions/one-unit-of-code.md): the release is built with fat LTO.
+- [one-unit-of-code](decisions/one-unit-of-code.md): fat LTO gains a tenth, and its build takes too long.
 
 ### The code, its tests and its benchmarks
 

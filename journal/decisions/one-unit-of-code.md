@@ -1,4 +1,4 @@
-# The release is compiled as one unit
+# The release is not compiled as one unit
 
 **The problem.** A node's own code takes a third of all processor time in `farm`, and no function has a twentieth of that. A profile-guided build [takes a third off it](the-farms-tail.md#a-build-with-a-profile), so it mostly waits for instructions.
 That build needs root and a running cluster, so `cargo build --release` cannot be it.
@@ -14,8 +14,13 @@ That build needs root and a running cluster, so `cargo build --release` cannot b
 
 The builds ran side by side, and the last without line tables.
 
-**Chosen: the last, for 5 and 14% in the two rounds that count.** It had been [measured once before](cost-of-an-operation.md#not-kept), with 10 to 14%, and left out for its build time. `--profile quick` has since taken over the daily work.
+**The last gains 5 and 14% in the two rounds that count.** It had been [measured once before](cost-of-an-operation.md#not-kept), with 10 to 14%, and left out for its build time.
 
-**Wrong guess:** that the smallest code would be the fastest. It lost 7%.
+**It was put in, and taken out again.** With line tables, and beside the other steps of `scripts/test`, the release had not been built after 19 minutes. Each large crate then takes one core, and waits for the one below it.
+Every test on the real clock waits for that step, and every first build from source would. Whoever can afford it gets it with:
+
+    CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1 CARGO_PROFILE_RELEASE_OPT_LEVEL=2 cargo build --release
+
+**Wrong guesses:** that the smallest code would be the fastest, which lost 7%. And that the 445 s would hold with line tables on a busy machine.
 
 **Not built: to batch messages into fewer system calls.** An operation has 2.9 messages in 3.3 writes, but they go to different peers, and those to one peer are batched already. A send's cost is TCP and the waking of its reader, which a ring would not save.
