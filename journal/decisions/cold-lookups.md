@@ -81,10 +81,26 @@ That leaves 1,016 rounds of 1,373, none of them for a trail, and 1,101 of 1,673.
 **It costs** up to 16 MiB on each node. A creator packs and sends each file's inode once more at most, though it may be that only one in 128 is read. A value that is asked for takes one lazy message, and a small directory's a few reads.
 What only one node reads costs nothing more.
 
+## On one machine the rate is the same
+
+`a2e097a2` in turn with `bed22949`, which adds all of the above: 64 nodes with `--rejoin` on 32 cores, from cold, for 5 to 10 s. In the runs with a star the host withheld 7 to 12 cores, so leave those out.
+
+| | Before | After |
+|---|--:|--:|
+| `farm`, operations a second | 8,031\*; 11,645\*; 38,823 | 9,582\*; 38,152; 37,957 |
+| ... messages for each | 4.64\*; 4.21\*; 3.19 | 3.92\*; 2.99; 2.96 |
+| ... disk reads | 1.00\*; 0.87\*; 0.58 | 0.72\*; 0.52; 0.52 |
+| `start` | 44,160\*; 67,073\*; 109,642 | 58,291\*; 102,294; 107,264 |
+| `parents` | 11,854\*; 34,201\*; 36,998 | 13,793\*; 36,765; 37,822 |
+
+**So `farm` sends 7% fewer messages and a tenth fewer reads there, and is no faster.** `start` may be 2 to 7% slower, against one sound run.
+On a quiet machine a kit fills within 2 s more often, so we suppose that fewer values were missing to begin with. Separate machines and the other workloads have not been measured.
+
 ## Wrong guesses
 
 - That the waits had to be shortened. A fifth to a half of them were not needed at all.
 - That a keeper must remember whom it has asked for a value. To compare the view is enough, and serves the creator's offers too.
+- That a test could count rounds by the lookups that take time. A trail's grant may come microseconds after its item's, so two tests passed by luck. They now count the lookups that send a request.
 - That ids from an unlocked read are harmless as hints. A node must not ask for a key whose creator its view may lack, so such a trail ends where the creator changes.
 
 ## What stands in the way
