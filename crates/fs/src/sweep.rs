@@ -98,7 +98,8 @@ impl Fs {
             env::reached("a full volume kept a file out of the trash");
             edit.take_note().await?;
         } else if fields.links != 0 || fields.has(Flag::Trashed) {
-            edit.fate = Fate::Unlisted;
+            // Nothing of the file changes, so a job that looks at it meanwhile has nothing to lose.
+            (edit.fate, edit.is_implied) = (Fate::Unlisted, true);
         } else if self.is_open_anywhere(locked).await? {
             env::reached("an orphan was still open");
             self.orphans.note_nameless(file);

@@ -54,8 +54,8 @@ pub(crate) struct Edit<'a> {
     /// Whether one of those now leads on to other files.
     pub makes_path: bool,
     pub is_owed: bool,
-    /// Whether it only records what is durable elsewhere. After a crash, whoever next locks the file makes it again, so no
-    /// caller waits for it and it goes to the disk with the next commit.
+    /// Whether it only records what is durable elsewhere. After a crash the sweep, or whoever next locks the file, makes it
+    /// again. So no caller waits for it or is at risk by it, and it goes to the disk with the next commit.
     pub is_implied: bool,
     /// The calls whose changes it makes.
     pub dues: Vec<Due>,

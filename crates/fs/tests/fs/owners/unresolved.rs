@@ -82,3 +82,26 @@ fn a_rename_that_the_owner_refuses_leaves_the_ctime() {
         refused.await;
     });
 }
+
+#[test]
+fn the_sweep_of_a_link_that_another_has_resolved_leaves_nothing_of_its_file_unconfirmed() {
+    on_volume(256 * MIB, async |rig| {
+        let (owner, asker, dir) = owned_directory(rig).await;
+        asker.run(async move |fs| change(fs, dir, 0).await).await;
+        rig.kill(&asker);
+        assert_eq!(state(&owner, dir).await, AFTER[0]);
+        let watch = owner.run(async move |fs| {
+            let file = find(fs, dir, "c").await.unwrap();
+            fs.commit_all().await.unwrap();
+            let mut has_swept = false;
+            // This node adopts the dead one's ledger meanwhile.
+            for _ in 0..1000 {
+                sleep(Duration::from_millis(10)).await;
+                assert_eq!(fs.unconfirmed(file), None);
+                has_swept |= fs.open_commit().is_some();
+            }
+            assert!(has_swept);
+        });
+        watch.await;
+    });
+}
