@@ -59,6 +59,7 @@ There are 16 nodes and 4 seeds, but 2 for the two slowest disks and the crowds. 
 | A crowd, up to 10 times too slow | over 120 → 22, **3 → 0** | 13 → 6.5, **2 → 0** | over 120 → 32, **3 → 0** | over 120 → 31, **3 → 0** | | **2 → 0** |
 | Up to 30 times | over 120 → 111, **58 → 43** | 18 → 27, **12 → 27** | over 120, **79 → 60** | over 120, **74 → 55** | | **4 → 51** |
 
+The crowds vary with the schedule: after one more small change, a power loss in the first took 33 s.
 **The slowest crowd gains nothing, and loses its nodes sooner.** Many of them can write nothing at all. They now give way after 26 s, where they kept their locks for a minute or more. So the two short runs, of 30 s, lose more than before.
 
 **On real processes,** the testers' reproducers, once each, on an unoptimised build. "Before" is their own figure.
