@@ -131,6 +131,8 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [The last rows: which prices were paid](decisions/the-last-rows.md)
 - [slices](decisions/slices.md): a node that is behind serves a few threads at a time.
 - [one-unit-of-code](decisions/one-unit-of-code.md): fat LTO gains a tenth, and its build takes too long.
+- [waits-of-a-change](decisions/waits-of-a-change.md): what a change waits for.
+- [what-untouched-files-wait-for](decisions/what-untouched-files-wait-for.md): what untouched files wait for after a death.
 
 ### The code, its tests and its benchmarks
 
@@ -211,6 +213,9 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [The fixes of the trash and of the gateways, at 2e2ccc74](checks/a-tester-on-the-trash-and-the-gateways.md)
 - [A tester on the turns on LIO](checks/a-tester-on-the-turns-on-lio.md)
 - [The runs after ddb0f336](checks/runs-after-ddb0f336.md)
+- [The work on speed, under faults, up to 01d1594c](checks/a-tester-on-the-faster-system.md)
+- [The faster system on separate machines](checks/the-faster-system-on-separate-machines.md)
+- [The turns on the real LIO](checks/the-turns-on-the-real-lio.md)
 
 ## Bugs
 
@@ -332,6 +337,10 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 ### Fixed
 
+- [The last of three dead neighbours was asked late](bugs/the-last-of-three-dead-neighbours-was-asked-late.md)
+- [A node's own long work cost it its place](bugs/long-work-cost-a-node-its-place.md)
+- [A sweep that changed nothing put a job at risk](bugs/a-sweep-put-a-job-at-risk.md)
+- [A busy spell disarmed the detours](bugs/a-busy-spell-disarmed-the-detours.md)
 - [In overload, patience depended on who judged](bugs/patience-depended-on-who-judged.md)
 - [On a slow LIO, healthy nodes ended each other's sessions](bugs/healthy-nodes-struck-each-other-on-lio.md)
 - [A node whose turns came 0.6 s apart never beat again](bugs/a-slow-node-never-beat-again.md)
