@@ -40,7 +40,7 @@ An earlier run of the new code, which its script cut off from the series, made 4
 | | Before | After |
 |---|---|---|
 | Operations a second | 15,859 / 17,236 / 32,672 | **40,098 / 40,081 / 37,805** |
-| Half, 90% and the last of the hosts, s | over 30 / over 30 / 28.7, over 30 | 25.0, 25.0, 25.0 / 25.0, 25.2, 25.7 / 25.1, 28.4, over 30 |
+| Half, 90% and the last of the hosts, s | all over 30 / all over 30 / 28.7, over 30, over 30 | 25.0, 25.0, 25.0 / 25.0, 25.2, 25.7 / 25.1, 28.4, over 30 |
 | An operation: typical | 4.5 s / 5.5 s / 0.93 s | 11 ms / 22 ms / 133 ms |
 | ... the slowest 1%, s | 38 / 28 / 18 | 1.3 / 4.6 / 15 |
 | Longest wait, s | 52 / 49 / 34 | **9.3 / 17 / 38** |
