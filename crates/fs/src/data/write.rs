@@ -276,6 +276,9 @@ impl Fs {
             };
         }
         let kept_blocks = blocks_for_snapshots(locked, &pledge, &tree, tree_blocks);
+        if kept_blocks > 0 {
+            self.fetch_deadlist().await?;
+        }
         let only_grows_inline =
             data.is_empty() && locked.fields().has(Flag::Inline) && end <= INLINE_BYTES_MAX as u64;
         let label = locked.fields().quota.get().filter(|_| !only_grows_inline);

@@ -198,6 +198,7 @@ impl Fs {
             let Some(turn) = fs.background_turn() else { return Some(true) };
             let reserve = async {
                 fs.catalogue().await?;
+                fs.fetch_deadlist().await?;
                 fs.with_space(async |space| fs.history.back(0, space).map(drop)).await
             };
             let reserved = reserve.await;

@@ -41,9 +41,7 @@ impl InodeCache {
             edits.iter_mut().for_each(|edit| edit.restamp(epoch, &[]));
             return self.append(edits).await;
         }
-        // Even a round that calls in space may wait for it, since no holder of it waits for space, or has pages of it.
-        let lock = self.lock_history_file(self.history.deadlist.get().ok_or(Error::Stopped)?);
-        let deadlist = allmend_locks::never_waiting_for(|_| false, lock).await?;
+        let deadlist = self.lock_deadlist(self.history.deadlist.get().ok_or(Error::Stopped)?).await?;
         let is_owed = edits.iter().any(|edit| edit.is_owed);
         let split_blocks = u64::from(deadlist.block().node().level()) + 2;
         let blocks = edits.iter().map(|edit| edit.blocks_to_keep(epoch, split_blocks)).sum();
@@ -69,6 +67,21 @@ impl InodeCache {
             self.history.may_prune.notify_one();
         }
         lsn
+    }
+
+    async fn lock_deadlist(&self, file: FileId) -> Result<Exclusive> {
+        // Even a round that calls in space may wait for it, since no holder of it waits for space, or has pages of it.
+        allmend_locks::never_waiting_for(|_| false, self.lock_history_file(file)).await
+    }
+
+    /// Brings the lock of this node's deadlist here. Left with another node, which may die, it would hold up the write-back of
+    /// writes that have already returned.
+    #[allmend_env::boxed]
+    pub(crate) async fn fetch_deadlist(&self) -> Result<()> {
+        match self.history.deadlist.get() {
+            Some(file) => self.lock_deadlist(file).await.map(drop),
+            None => Ok(()),
+        }
     }
 
     /// Locks the catalogue or a deadlist for changing.

@@ -72,3 +72,32 @@ fn a_death_in_keeping_deleting_or_pruning_changes_no_other_snapshot_and_leaks_no
         assert_eq!(report.usage.snapshot_blocks, 0, "{step}");
     }
 }
+
+/// The taker of the first snapshot makes the deadlists of all slots, and so holds their locks.
+#[test]
+fn a_buffered_write_is_durable_within_a_second_though_the_first_taker_is_silent() {
+    for joins_later in [false, true] {
+        on_volume(256 * MIB, async |rig| {
+            let (taker, reader) = (mount_with_snapshots(rig).await, rig.mount().await);
+            let early = if joins_later { None } else { Some(rig.mount().await) };
+            let file = reader.run(async |fs| put(fs, fs.root(), "frame", b"").await.unwrap()).await;
+            taker.run(async |fs| _ = fs.create_snapshot("first").await.unwrap()).await;
+            let writer = match early {
+                Some(node) => node,
+                None => rig.mount().await,
+            };
+            taker.host.pause();
+            let write = writer.run(async move |fs| {
+                let (handle, _) = fs.open(file).await.unwrap();
+                fs.write(&handle, WriteAt::End, &noise(1, 9000)).await.unwrap();
+                let members = fs.cluster().view().members.len();
+                sleep(Duration::from_secs(1)).await;
+                members
+            });
+            assert!(write.await == 3 || joins_later, "the write has waited for the taker's recovery");
+            rig.kill(&writer);
+            rig.kill(&taker);
+            assert!(reader.run(async move |fs| contents(fs, file).await).await == noise(1, 9000));
+        });
+    }
+}
