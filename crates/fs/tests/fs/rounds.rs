@@ -117,22 +117,23 @@ impl KernelCache for Kernel {
     }
 }
 
-/// Removes a file that fills most of a volume, and writes another once the ordinary round is held up by a third node.
+/// Removes a file that fills most of a volume, and writes another once the ordinary round is held up by a third node's `delay`.
 /// Says what the write gave, and whether the file was freed in the end.
-fn write_during_a_round(is_held_by_then: bool) -> (Result<FileId, Error>, bool) {
+fn write_during_a_round(delay: Duration, is_held_by_then: bool) -> (Result<FileId, Error>, bool) {
     let mut outcome = None;
     on_volume_with_slots(1, 10, 320 * MIB, async |rig| {
-        let nodes = join_all((0..10).map(|_| rig.mount())).await;
+        let mut nodes = join_all((0..10).map(|_| rig.mount())).await;
+        nodes.sort_by_key(|node| node.fs().cluster().me());
         let (writer, reader, kernel) = (&nodes[5], &nodes[6], Rc::new(Kernel::default()));
         reader.fs().set_kernel_cache(kernel.clone());
         let write = async |fs: &Fs| put(fs, fs.root(), "cache", &vec![1; 160 * MIB as usize]).await;
         let file = writer.run(write).await.unwrap();
         reader.run(async move |fs| fs.getattr(file).await.unwrap()).await;
         writer.run(async |fs| fs.unlink(fs.root(), b"cache").await.unwrap()).await;
-        Trap::set_for(&nodes[7], "fs.held.asked", Fault::Delay(4 * SECOND)).sprung().await;
+        Trap::set_for(&nodes[7], "fs.held.asked", Fault::Delay(delay)).sprung().await;
         sleep(SECOND / 10).await;
         kernel.holds.set(is_held_by_then);
-        let written = timeout(3 * SECOND, writer.run(write)).await.expect("the write waits for the round");
+        let written = timeout(2 * SECOND, writer.run(write)).await.expect("the write waits for the round");
         sleep(15 * SECOND).await;
         let attr = writer.run(async move |fs| fs.getattr(file).await).await;
         outcome = Some((written, matches!(attr, Err(Error::Stale))));
@@ -142,10 +143,13 @@ fn write_during_a_round(is_held_by_then: bool) -> (Result<FileId, Error>, bool) 
 
 #[test]
 fn a_write_that_needs_a_removed_files_room_waits_for_no_ordinary_round() {
-    assert!(matches!(write_during_a_round(false), (Ok(_), true)));
+    assert!(matches!(write_during_a_round(4 * SECOND, false), (Ok(_), true)));
 }
 
 #[test]
 fn the_late_answers_of_an_ordinary_round_do_not_undo_newer_ones() {
-    assert!(matches!(write_during_a_round(true), (Err(Error::NoSpace), false)));
+    // They could do so only if they come when the file is due again.
+    for delay in [2500, 4000, 4900].map(Duration::from_millis) {
+        assert!(matches!(write_during_a_round(delay, true), (Err(Error::NoSpace), false)));
+    }
 }
