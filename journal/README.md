@@ -337,6 +337,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 ### Fixed
 
+- [A write-back waited for a dead taker's deadlist](bugs/a-write-back-waited-for-a-dead-takers-deadlist.md)
 - [The last of three dead neighbours was asked late](bugs/the-last-of-three-dead-neighbours-was-asked-late.md)
 - [A node's own long work cost it its place](bugs/long-work-cost-a-node-its-place.md)
 - [A sweep that changed nothing put a job at risk](bugs/a-sweep-put-a-job-at-risk.md)
