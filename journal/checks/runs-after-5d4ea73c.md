@@ -34,7 +34,9 @@ The first, at 15fd2419, passed all 1,564 tests on the real clock and both guests
 | A buffered write was lost, with snapshots | [Old](../bugs/a-write-back-waited-for-a-dead-takers-deadlist.md), and only in test builds. Fixed but for a window of 0.4 s, which has no test. |
 | A rack's recovery took 1.02 s of 1 | [Fixed](../bugs/the-last-of-three-dead-neighbours-was-asked-late.md). It now has 60 ms to spare. |
 
-The three new tests on the real clock each passed 50 times with 30% of the processors' time taken away.
+The six new or changed tests that run among those on the real clock each passed 50 times with 30% of the processors' time taken away.
+
+Four new tests were not seen to fail without their fix: those of a short write, of a change after a cut, of a batch's patience and of an owner's death. Nor was the one for a reset that a proved fence leaves out.
 
 ## Decisions
 
