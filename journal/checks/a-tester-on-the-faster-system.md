@@ -70,3 +70,19 @@ Another script killed a node right after its changes around an owned directory h
 - Most logged waits on 01d1594c were for the turn of renames. A rename that waits for it can keep its node's other calls in that directory waiting too, for 7 s in one run.
 - Two keepers of 0.2.0 can still cause find 1 between them during an upgrade.
 - Not tried: a network with delay (this kernel has no `netem`), a real LIO, full volumes, writable mappings, a working directory that is removed elsewhere, and more than ten nodes.
+
+## The last fixes, up to 8e8ac653
+
+A second tester (a model) read the changes since 01d1594c, and had seven minutes with their release build. There was no new find.
+
+| Trial | Outcome |
+|---|---|
+| Four nodes, with and without a trash, at 2 and 10 ms. A node is killed right after its creates, links, renames or unlinks in busy directories, and then its successor, with files open. Other nodes change the same files meanwhile. | Held, in 112 rounds with 224 kills and 746 changes. Names, links and bytes fitted a model, also after a last kill of all nodes. No job was killed, and `fsck --data` was clean. The checker noticed both planted losses. |
+| The checker above: six nodes with all faults, and ten with a trash and up to three faults at once | Held, in 237,000 looks, 44,000 changes and 78 faults. One `O_PATH` file said `ESTALE` after an outage, which is known. |
+| Find 1, by both of its scripts | Not seen. |
+| Find 4 | **Still shows**, in 3 of 3 runs, and not without a trash. By reading, the filing in `trash/filing.rs` takes the note off the inode, and that still counts as an unconfirmed change. |
+| The fetch of the deadlist | Only read. It takes no lock unless the catalogue names a deadlist for the node. |
+
+- **`fs::rounds` is stricter** in its limit (2 s for 3 s) and its delays (three for one). It now always holds up a plain member, so a gatherer that is held up is not covered.
+- **`fs::cold_lookups` is a little looser.** It asserts the same numbers, but counts the lookups that ask for a lock. One that only waits for the disk, or for an earlier request, is no longer counted. Its first line says "rounds for" where it means "waits for".
+- Not tried: snapshots, and the early calls, which take more than 96 members. Detours and strain met only the random faults. Two runs were stopped before their verdicts: one beside 0.2.0, and one that waited for the space to come back.
