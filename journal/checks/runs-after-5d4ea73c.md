@@ -29,7 +29,7 @@ The first, at 15fd2419, passed all 1,564 tests on the real clock and both guests
 
 | | Cause |
 |---|---|
-| Six new tests that count round trips | They had passed by luck of their seed. |
+| Six new tests that count round trips | They had passed by luck of their seed. A second reader (a model) found the two of cold lookups a little looser once mended: they no longer count a wait that asks for no lock. |
 | A false `EIO` after two kills | [New](../bugs/a-sweep-put-a-job-at-risk.md), and fixed. |
 | A buffered write was lost, with snapshots | [Old](../bugs/a-write-back-waited-for-a-dead-takers-deadlist.md), and only in test builds. Fixed but for a window of 0.4 s, which has no test. |
 | A rack's recovery took 1.02 s of 1 | [Fixed](../bugs/the-last-of-three-dead-neighbours-was-asked-late.md). It now has 60 ms to spare. |

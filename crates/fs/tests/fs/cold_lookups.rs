@@ -1,4 +1,4 @@
-//! What a node's first walk down a quiet tree rounds for, once other nodes have been there.
+//! What a node's first walk down a quiet tree waits for, once other nodes have been there.
 
 use std::time::Duration;
 
