@@ -34,7 +34,6 @@ mod process;
 mod relief;
 mod sweep;
 mod unchecked;
-mod urgency;
 
 use std::cell::Cell;
 use std::io;
@@ -144,7 +143,6 @@ impl Watchdog {
             are_pages_gone: false.into(),
             held_up_since: None.into(),
             punctuality: Default::default(),
-            urgency: Default::default(),
         };
         // SAFETY: the child makes only async-signal-safe calls and never returns.
         match unsafe { libc::fork() } {

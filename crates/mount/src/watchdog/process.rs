@@ -27,7 +27,6 @@ use crate::watchdog::gate::Gate;
 use crate::watchdog::messages::Messenger;
 use crate::watchdog::relief::{Punctuality, Relief};
 use crate::watchdog::sweep::{STEP, Sweep};
-use crate::watchdog::urgency::Urgency;
 
 /// Those that cannot be dirty come first, since the others can use up the sweepers.
 const WITH_PAGES: &[List] = &[List::Clean, List::Pinned, List::Writable];
@@ -87,7 +86,6 @@ pub struct Watch<'a> {
     /// Since when pages may have lain behind busy ones.
     pub held_up_since: Cell<Option<Instant>>,
     pub punctuality: Punctuality,
-    pub urgency: Urgency,
 }
 
 impl Watch<'_> {
@@ -99,7 +97,6 @@ impl Watch<'_> {
             let end = self.notices.lease_end();
             // Only on a block device does it wait for an answer to `DESTROY`. Not at once, since the pages come first.
             if self.connection.major != 0 && now() > end + Timing::LEASE && silent_since.get() != Some(end) {
-                self.urgency.work();
                 silent_since.set(self.watch_for_unmount(end).then_some(end));
             }
         };
@@ -187,7 +184,15 @@ impl Watch<'_> {
             libc::setsid();
             libc::prctl(libc::PR_SET_NAME, c"fuse-watchdog".as_ptr());
             libc::prctl(libc::PR_SET_PDEATHSIG, died());
-            self.urgency.begin();
+            // Other nodes count on its speed, however busy the machine. Only root may ask for this.
+            libc::setpriority(libc::PRIO_PROCESS, 0, -20);
+            // That counts only within its session, if the kernel schedules by those.
+            _ = rustix::fs::open(
+                c"/proc/self/autogroup",
+                rustix::fs::OFlags::WRONLY,
+                rustix::fs::Mode::empty(),
+            )
+            .and_then(|group| rustix::io::write(group, b"-20"));
             self.close_all_but([self.abort.as_raw_fd(), self.kernel.0.as_raw_fd(), ready].map(Some));
             crate::mountpoint::hold_namespace();
             libc::close(ready);
@@ -217,7 +222,6 @@ impl Watch<'_> {
         let (mut lapse, mut pause) = (None::<(Instant, _, _)>, Duration::ZERO);
         loop {
             if let Some(result) = wait(pause) {
-                self.urgency.work();
                 return result;
             }
             let end = self.notices.lease_end();
@@ -225,7 +229,6 @@ impl Watch<'_> {
             lapse.take_if(|(since, ..)| *since != end);
             pause = end.saturating_duration_since(now());
             if !pause.is_zero() {
-                self.urgency.wait();
                 self.held_up_since.set(None);
                 self.are_pages_gone.set(false);
                 self.answer_with(false, false);
@@ -233,7 +236,6 @@ impl Watch<'_> {
                 pause = pause.min(Timing::LEASE);
                 continue;
             }
-            self.urgency.work();
             // Each time, since the node may have been about to open it. A read is better off waiting for a successor behind it.
             self.gate.get().filter(|_| self.last_lease_end.get() <= now()).inspect(|gate| gate.shut());
             let (_, sweeps, combers) = lapse.get_or_insert_with(|| {
