@@ -217,6 +217,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [The faster system on separate machines](checks/the-faster-system-on-separate-machines.md)
 - [The turns on the real LIO](checks/the-turns-on-the-real-lio.md)
 - [The runs after 5d4ea73c](checks/runs-after-5d4ea73c.md)
+- [Speeds at `01d1594c`](checks/speeds-at-01d1594c.md)
 
 ## Bugs
 
@@ -227,6 +228,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 [The known issues](../docs/known-issues.md), [the rare bugs](../tests/known-bugs/rare.md) or the entry itself says what is left of each.
 
+- [The watchdog's weight slows a farm on one machine by a third](bugs/the-watchdogs-weight-slowed-the-farm.md)
 - [Renames of directories queue for one turn](bugs/renames-of-directories-queue-for-one-turn.md)
 - [Overload outlasts the verdict](bugs/overload-outlasts-the-verdict.md)
 - [What was unreadable was taken for corrupt](bugs/unreadable-was-taken-for-corrupt.md)

@@ -7,6 +7,9 @@
 The hour's command was run twice, beside builds that left no processor idle. Both runs were abandoned within three minutes, at about 2,000 calls a second, since renames of directories had waited for over a minute.
 No answer was stale and nothing was lost. The first also had 80 false `ESTALE`s, [which are fixed](a-rename-gave-up-its-turn-in-an-outage.md).
 
+A third run had 32 quiet cores, and 112ea7ee. It made 19,400 calls a second, and was abandoned after 164 s and 142 node failures: 234 calls counted as hung, and four on dying nodes had failed in a way that they should not.
+Only the end of its report was kept. So it is not known that those were renames, and the four were not traced. It had no false `ESTALE` on a survivor.
+
 With 24 nodes and no fault, the longest waits were 16 and 5 s in two runs.
 
 ## Cause

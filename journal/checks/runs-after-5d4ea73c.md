@@ -13,6 +13,7 @@ What followed 5d4ea73c was work on speed, with the one verdict of death and the 
 | Read-backs | [Fewer commits in a row](../decisions/waits-of-a-change.md) instead. Single programs gained nothing, and cold reads stay slower than in 0.2.0. |
 | Deaths | [Dead keepers cost less](../decisions/what-untouched-files-wait-for.md). |
 | Faster code | [Fat LTO](../decisions/one-unit-of-code.md) gains a tenth, and was taken out for its build time. |
+| A third lost since 0.2.0, on one machine | [Traced to the watchdog's priority.](../bugs/the-watchdogs-weight-slowed-the-farm.md) A fix gained 53%, but gave stale reads, and was taken out. |
 | One verdict of death | [In](../decisions/one-verdict.md), with the brief's 30 s ahead of the old 24 s of patience. The detector is no smaller, and the slowest crowd loses nodes sooner. |
 | LIO | [Both bugs of the turns are fixed](the-turns-on-the-real-lio.md). The runs of 16 nodes were cut short. |
 
@@ -21,7 +22,7 @@ A tester (a model) found [lost data](../bugs/a-dead-readers-row-hid-a-files-crea
 ## The hour of `torture` failed
 
 It was begun twice with the manual's command, and [abandoned within three minutes](../bugs/renames-of-directories-queue-for-one-turn.md) both times. Builds left the machine no idle time, so its rate says nothing.
-But the cause is the product's: renames of shared directories run one at a time. It was not run on a quiet machine, nor on the final code. So 57 minutes of its faults have not been met.
+But the cause is the product's: renames of shared directories run one at a time. A third run, of the final code on a quiet machine, was abandoned as early, and also had four wrong errors on dying nodes. So 57 minutes of its faults have not been met.
 
 ## Whole runs of the tests
 
@@ -33,6 +34,8 @@ The first, at 15fd2419, passed all 1,564 tests on the real clock and both guests
 | A false `EIO` after two kills | [New](../bugs/a-sweep-put-a-job-at-risk.md), and fixed. |
 | A buffered write was lost, with snapshots | [Old](../bugs/a-write-back-waited-for-a-dead-takers-deadlist.md), and only in test builds. Fixed but for a window of 0.4 s, which has no test. |
 | A rack's recovery took 1.02 s of 1 | [Fixed](../bugs/the-last-of-three-dead-neighbours-was-asked-late.md). It now has 60 ms to spare. |
+
+The second, at 82ef8c71, passed. Only pages and one comment have changed since.
 
 The six new or changed tests that run among those on the real clock each passed 50 times with 30% of the processors' time taken away.
 
@@ -56,7 +59,7 @@ Four new tests were not seen to fail without their fix: those of a short write, 
 
 ## What comes next
 
-1. The turn of renames, without which no hour of `torture` can pass on a busy machine.
+1. The turn of renames, and the rest of what fails the hour of `torture`. Then the watchdog's weight.
 2. The wrong answers in [the open bugs](../../tests/known-bugs/rare.md), and the seeds above.
 3. [What the verdict leaves](../decisions/one-verdict.md#what-is-left), and the runs on LIO that were cut short.
 4. The hot directory and the verdict on 256 and 1,024 machines.

@@ -21,7 +21,7 @@ There were two virtual machines, so compare only within one. No run is left out.
 | Disk commands | 0.60 | 0.96 | 0.94 | 0.80 | |
 | The nodes' cores | 21.5 | 24.9 | 21.1 | 21.1 | |
 
-- **From cold, `farm` is a third slower than in 0.2.0, and its p99 is twice as long. That is not the machine.** The loss lies between `13624fb9` and `5d4ea73c`, and was not bisected.
+- **From cold, `farm` is a third slower than in 0.2.0, and its p99 is twice as long. That is not the machine.** The loss lies between `13624fb9` and `5d4ea73c`, and [was later traced](../bugs/the-watchdogs-weight-slowed-the-farm.md) to the watchdog's priority.
 - The work since `5d4ea73c` saves a tenth of the messages and 15% of the disk commands. **The rate is level** in the two quiet rounds: -1% and +5%.
 - [The 56,000 of `44f2f2c2`](speeds-at-44f2f2c2.md) followed 5 s of warm-up, on another machine. That method was not repeated, so whether a warm `farm` has slowed is not known.
 
@@ -67,7 +67,7 @@ The rates follow the host. Only the gain of `renames` is clear of that. Where th
 | `cmp` of that | 2.38 / 2.32 / 2.20 | 2.51 / 2.16 / 2.29 | -1% |
 | 20,000 lines | 5.83 / 6.47 / 5.52 | 6.26 / 6.17 / 5.62 | +6% |
 
-`tar -x` and reading the EXR were slower in each round, though their ranges overlap. Neither was traced.
+`tar -x` and reading the EXR were slower in each round, though their ranges overlap. Neither was traced. On eight busy cores under Linux 7.3, `tar -x` then made the same requests and commits on both, and took 2.01 / 2.24 / 2.07 s against 2.24 / 1.98 / 1.95.
 
 ## The aims
 
@@ -84,4 +84,4 @@ The rates follow the host. Only the gain of `renames` is clear of that. Where th
 
 Three times MooseFS is 82,000 a second, which not even `08ef9d0` makes from cold, and its writes do not wait for the disk.
 An operation costs the nodes about 590 us of processor time, against 460 in 0.2.0 and 290 in `08ef9d0`. It takes 6.1 requests from the kernel, against 4.9 and 3.9.
-Fewer messages and disk reads did not raise the rate. The nodes also use four cores fewer than in 0.2.0, so they probably wait more. The next step is to bisect that loss, and to count the added requests by kind.
+Fewer messages and disk reads did not raise the rate. The nodes also use four cores fewer than in 0.2.0, so they probably wait more. That has since been confirmed.
