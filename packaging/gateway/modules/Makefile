@@ -8,11 +8,12 @@ CFLAGS ?= -O2 -Wall -Wextra
 
 all: $(OUT)/ganesha.so $(OUT)/samba.so
 
-$(OUT)/ganesha.so: found.c found.h
+$(OUT)/ganesha.so: found.c
+$(OUT)/samba.so: opens.c
 
-$(OUT)/%.so: %.c rebind.c rebind.h descriptors.h
+$(OUT)/%.so: %.c flocks.c rebind.c $(wildcard *.h)
 	mkdir -p $(OUT)
-	$(CC) $(CFLAGS) -std=gnu11 -D_GNU_SOURCE -shared -fPIC -fvisibility=hidden -Wl,-z,relro,-z,now,-z,nodelete -o $@ $(filter %.c,$^) -ldl
+	$(CC) $(CFLAGS) -std=gnu11 -D_GNU_SOURCE -shared -fPIC -fvisibility=hidden -Wl,-z,relro,-z,now,-z,nodelete -o $@ $(filter %.c,$^) -ldl -pthread
 
 install: all
 	install -Dm644 -t $(DESTDIR)/usr/lib/allmend $(OUT)/ganesha.so $(OUT)/samba.so

@@ -146,11 +146,10 @@ static int our_openat(int dir, const char *name, int flags, ...)
     return fd;
 }
 
-static int our_close(int fd)
+void forget_directory(int fd)
 {
     if (fd == found.dir)
         found.dir = -1;
-    return close(fd);
 }
 
 bool keep_finds_of(const void *backend)
@@ -160,7 +159,6 @@ bool keep_finds_of(const void *backend)
         {"readlinkat", our_readlinkat, NULL},
         {"name_to_handle_at", our_name_to_handle_at, NULL},
         {"openat64", our_openat, NULL},
-        {"close", our_close, NULL},
     };
     return rebind(backend, calls, sizeof calls / sizeof *calls);
 }

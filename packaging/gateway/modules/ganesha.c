@@ -1,6 +1,7 @@
 // Preloaded by start-ganesha. Ganesha checks its clients' rights itself, and then acts as root. But it empties a file before that check
 // if the name has just appeared, and without one if the client has the file open already or opens it to read. Nor does it check whose
-// file it links. Here it does both as its client, so that the kernel and the node judge them like any other call. found.c has the rest.
+// file it links. Here it does both as its client, so that the kernel and the node judge them like any other call.
+// flocks.h and found.c have the rest.
 //
 // This relies on the arguments of five functions of Ganesha's, and on where it keeps its client's credentials. With a release for
 // which they have not been checked, Ganesha does not start.
@@ -8,10 +9,13 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <link.h>
+#include <stdarg.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sysexits.h>
 
 #include "descriptors.h"
+#include "flocks.h"
 #include "found.h"
 #include "rebind.h"
 
@@ -109,6 +113,40 @@ static int our_linkat(int dir, const char *name, int new_dir, const char *new_na
     return result;
 }
 
+struct range_lock {
+    int fd;
+    struct flock *range;
+};
+
+static bool lock_range(void *request)
+{
+    struct range_lock *lock = request;
+    return fcntl(lock->fd, F_OFD_SETLK, lock->range) == 0;
+}
+
+// Each owner of locks has a descriptor of its own. One that unlocks only a part has had no flock.
+static int our_fcntl(int fd, int command, ...)
+{
+    va_list rest;
+    va_start(rest, command);
+    struct range_lock lock = {fd, va_arg(rest, void *)};
+    va_end(rest);
+    if (command == F_OFD_SETLK && lock.range->l_type == F_UNLCK) {
+        bool has_ended = lock_range(&lock);
+        return end_flock(fd) && has_ended ? 0 : -1;
+    }
+    if (command == F_OFD_SETLK && lock.range->l_start == 0 && lock.range->l_len == 0)
+        return lock_whole_file(fd, lock.range->l_type == F_RDLCK ? LOCK_SH : LOCK_EX, lock_range, &lock) ? 0 : -1;
+    return fcntl(fd, command, lock.range);
+}
+
+static int our_close(int fd)
+{
+    forget_directory(fd);
+    end_flock(fd);
+    return close(fd);
+}
+
 static void refuse(const char *library)
 {
     fprintf(stderr, "Allmend's module does not fit %s; install nfs-ganesha 5 from bookworm-backports\n", library);
@@ -118,7 +156,12 @@ static void refuse(const char *library)
 // Ganesha loads its backend with RTLD_DEEPBIND, so that would not find a preloaded library's functions.
 static void *our_dlopen(const char *path, int flags)
 {
-    static const struct rebinding calls[] = {{"open_by_handle_at", our_open_by_handle_at, NULL}, {"linkat", our_linkat, NULL}};
+    static const struct rebinding calls[] = {
+        {"open_by_handle_at", our_open_by_handle_at, NULL},
+        {"linkat", our_linkat, NULL},
+        {"fcntl64", our_fcntl, NULL},
+        {"close", our_close, NULL},
+    };
     struct link_map *backend;
     void *loaded = dlopen(path, flags);
     if (!loaded || !path || !strstr(path, BACKEND))

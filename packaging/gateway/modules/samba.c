@@ -6,8 +6,8 @@
 // - It shows the time of writing that a file had at its first open. Here it shows the file's own.
 // - It takes a file for absent that is replaced just after it has found it. Here the open goes on, as any program's would.
 //
-// This relies on the arguments of six functions of Samba's, and on none of its structures. With a release for which they have not
-// been checked it does nothing, and an exported node then lets Samba neither delete nor rename.
+// opens.c has the rest. Both rely on the arguments of the functions of Samba's that they name. With a release for which those have
+// not been checked the module does nothing, and an exported node then lets Samba neither delete nor rename.
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -18,6 +18,7 @@
 #include <time.h>
 
 #include "descriptors.h"
+#include "opens.h"
 #include "rebind.h"
 
 #define MEANT_ATTRIBUTE "system.allmend.meant"
@@ -36,7 +37,7 @@ static __thread bool is_opening;
 // The client's close or rename that is under way.
 static __thread struct call {
     void *file;
-    bool must_not_replace;
+    bool is_close, must_not_replace;
     // Whether the file has lost its name by now.
     bool is_done;
 } current;
@@ -177,11 +178,26 @@ static int our_removexattr(const char *path, const char *name)
     return stat(path, &other) != 0 ? -1 : is_stranger(&other) ? 0 : removexattr(path, name);
 }
 
+bool is_closing(void)
+{
+    return current.is_close;
+}
+
+// Samba also looks for the opens of the new directory before it renames, and for those of the renamed file afterwards.
+bool is_being_replaced(const void *file)
+{
+    struct stat other;
+    if (!current.file || current.is_close || current.is_done)
+        return false;
+    return fstat(descriptor_of(file), &other) == 0 && S_ISREG(other.st_mode) && !leads_to(descriptor_of(current.file), "", &other);
+}
+
 static uint32_t our_close(void *request, void *file, int kind)
 {
     struct call outer = current;
-    current = (struct call){.file = file};
+    current = (struct call){.file = file, .is_close = true};
     uint32_t status = their_close(request, file, kind);
+    forget_open(file);
     current = outer;
     return status;
 }
@@ -241,7 +257,8 @@ EXPORTED uint32_t samba_init_module(void *context)
     };
     descriptor_of = dlsym(RTLD_DEFAULT, "fsp_get_pathref_fd");
     bool is_known = (is_older || is_release("4.22.")) && descriptor_of;
+    const void *server = dlsym(RTLD_DEFAULT, "close_file_smb");
     bool is_bound = is_known && rebind(dlsym(RTLD_DEFAULT, "sys_fstat"), &(struct rebinding){"fstat", our_fstat, NULL}, 1)
-        && rebind(dlsym(RTLD_DEFAULT, "close_file_smb"), calls, sizeof calls / sizeof *calls);
+        && watch_opens_of(server) && rebind(server, calls, sizeof calls / sizeof *calls);
     return is_bound ? 0 : STATUS_REVISION_MISMATCH;
 }
