@@ -2,23 +2,24 @@
 //   Here the name goes when the handle that has asked for that is closed, and at no other close.
 // - It refuses to rename onto a file that is open. Linux's client then deletes that file, and the program its new version.
 //   Here it refuses only for a handle that does not share deletion.
+// - That client takes any "access denied" of a rename for that refusal. Here it hears another error, and leaves the target alone.
 // - After a cut, Linux's client asks for its old handles. If it hears "not found" it opens the names afresh, whichever files have
 //   them and whoever has had the locks. Here it hears an error that it passes on.
-// - A lock of all bytes is an flock too: see flocks.h.
 
 #include "opens.h"
 
 #include <dlfcn.h>
-#include <errno.h>
 #include <stdint.h>
-#include <sys/file.h>
 
-#include "flocks.h"
 #include "marks.h"
 #include "rebind.h"
 
 #define SHARES_DELETION 4
-#define FOR_READING 0
+#define MAY_DELETE 0x10000
+#define DELETES_AT_CLOSE 0x1000
+
+#define STATUS_ACCESS_DENIED 0xC0000022
+#define STATUS_PRIVILEGE_NOT_HELD 0xC0000061
 #define STATUS_FILE_INVALID 0xC0000098
 
 struct file_id {
@@ -30,32 +31,47 @@ struct bytes {
     size_t count;
 };
 
-struct range_lock {
-    void *file;
-    uint64_t start, bytes;
-    int kind;
-    void *owner, *others;
-    int other_count;
-    int *error;
-};
-
 static bool (*their_entry)(void *, void *file, uid_t, uint64_t, uint16_t, void *, uint32_t shared, uint32_t);
+static uint32_t (*their_create)(void *, void *, void *, void *, uint32_t rights, uint32_t, uint32_t, uint32_t options, uint32_t, uint32_t,
+                                void *, uint64_t, uint32_t, void *, void *, void **file, void *, void *, void *);
 static void (*their_doom)(void *file, void *, void *, void *);
 static void *(*their_first_open)(void *, struct file_id, bool);
-static bool (*their_lock)(void *file, uint64_t start, uint64_t bytes, int kind, void *, void *, int, int *error);
-static bool (*their_unlock)(void *file, uint64_t start, uint64_t bytes, int kind, void *, void *, int);
 static uint32_t (*their_parse)(void *, struct bytes, void *extras);
 static void *(*find_extra)(const void *extras, const char *tag);
 static void *(*next_open)(void *file, bool);
-static int (*io_descriptor_of)(const void *file);
 
-// The handles that have asked for their file's deletion, and those that forbid it.
-static struct marks deleting = NO_MARKS, guarding = NO_MARKS;
+// The handles that have asked for their file's deletion, those that forbid it, and those that Linux's client may have opened to rename.
+static struct marks deleting = NO_MARKS, guarding = NO_MARKS, moving = NO_MARKS;
 
 void forget_open(const void *file)
 {
     set_mark(&deleting, (uintptr_t)file, false);
     set_mark(&guarding, (uintptr_t)file, false);
+    set_mark(&moving, (uintptr_t)file, false);
+}
+
+static uint32_t as_final(uint32_t status)
+{
+    return status == STATUS_ACCESS_DENIED ? STATUS_PRIVILEGE_NOT_HELD : status;
+}
+
+uint32_t status_of_rename(const void *file, uint32_t status)
+{
+    return is_marked(&moving, (uintptr_t)file) ? as_final(status) : status;
+}
+
+// Linux's client sends an open with only the right to delete, the rename and the close all at once.
+static uint32_t our_create(void *layer, void *request, void *dir, void *name, uint32_t rights, uint32_t shared, uint32_t how, uint32_t options,
+                           uint32_t attributes, uint32_t oplock, void *lease, uint64_t size, uint32_t flags, void *acl, void *extended,
+                           void **file, void *outcome, void *extras, void *answers)
+{
+    uint32_t status = their_create(layer, request, dir, name, rights, shared, how, options, attributes, oplock, lease, size, flags, acl,
+                                   extended, file, outcome, extras, answers);
+    if (!request || rights != MAY_DELETE || options & DELETES_AT_CLOSE || !is_opening_in_chain())
+        return status;
+    if (status == 0)
+        set_mark(&moving, (uintptr_t)*file, true);
+    return as_final(status);
 }
 
 static bool our_entry(void *modes, void *file, uid_t user, uint64_t request, uint16_t oplock, void *lease, uint32_t shared, uint32_t rights)
@@ -93,50 +109,17 @@ static uint32_t our_parse(void *memory, struct bytes sent, void *extras)
     return status == 0 && (find_extra(extras, "DHnC") || find_extra(extras, "DH2C")) ? STATUS_FILE_INVALID : status;
 }
 
-static bool is_whole_file(uint64_t start, uint64_t bytes)
-{
-    return start == 0 && bytes >= INT64_MAX;
-}
-
-static bool lock_range(void *request)
-{
-    struct range_lock *lock = request;
-    bool is_taken = their_lock(lock->file, lock->start, lock->bytes, lock->kind, lock->owner, lock->others, lock->other_count, lock->error);
-    if (!is_taken)
-        errno = *lock->error;
-    return is_taken;
-}
-
-static bool our_lock(void *file, uint64_t start, uint64_t bytes, int kind, void *owner, void *others, int other_count, int *error)
-{
-    struct range_lock lock = {file, start, bytes, kind, owner, others, other_count, error};
-    if (!is_whole_file(start, bytes))
-        return lock_range(&lock);
-    bool is_taken = lock_whole_file(io_descriptor_of(file), kind == FOR_READING ? LOCK_SH : LOCK_EX, lock_range, &lock);
-    if (!is_taken)
-        *error = errno;
-    return is_taken;
-}
-
-static bool our_unlock(void *file, uint64_t start, uint64_t bytes, int kind, void *owner, void *others, int other_count)
-{
-    bool has_ended = their_unlock(file, start, bytes, kind, owner, others, other_count);
-    return (!is_whole_file(start, bytes) || end_flock(io_descriptor_of(file))) && has_ended;
-}
-
 bool watch_opens_of(const void *member)
 {
     static const struct rebinding calls[] = {
+        {"smb_vfs_call_create_file", our_create, &their_create},
         {"set_share_mode", our_entry, &their_entry},
         {"set_delete_on_close_lck", our_doom, &their_doom},
         {"has_other_nonposix_opens", has_other_opens, NULL},
         {"file_find_di_first", our_first_open, &their_first_open},
         {"smb2_create_blob_parse", our_parse, &their_parse},
-        {"set_posix_lock_windows_flavour", our_lock, &their_lock},
-        {"release_posix_lock_windows_flavour", our_unlock, &their_unlock},
     };
     find_extra = dlsym(RTLD_DEFAULT, "smb2_create_blob_find");
     next_open = dlsym(RTLD_DEFAULT, "file_find_di_next");
-    io_descriptor_of = dlsym(RTLD_DEFAULT, "fsp_get_io_fd");
-    return find_extra && next_open && io_descriptor_of && rebind(member, calls, sizeof calls / sizeof *calls);
+    return find_extra && next_open && rebind(member, calls, sizeof calls / sizeof *calls);
 }

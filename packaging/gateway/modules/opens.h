@@ -2,6 +2,7 @@
 #pragma once
 
 #include <stdbool.h>
+#include <stdint.h>
 
 // Takes over those calls of the library in which the address `member` lies.
 bool watch_opens_of(const void *member);
@@ -9,6 +10,11 @@ bool watch_opens_of(const void *member);
 // For the end of a close.
 void forget_open(const void *file);
 
-// What samba.c knows: whether a close is under way, and whether a rename is about to replace the regular file that `file` has open.
+// What to tell the client whose rename of `file` has ended with `status`.
+uint32_t status_of_rename(const void *file, uint32_t status);
+
+// What samba.c knows of the call that is under way: that it is an open which came in one message with other requests, that it is
+// a close, or that it is a rename which is about to replace the regular file that `file` has open.
+bool is_opening_in_chain(void);
 bool is_closing(void);
 bool is_being_replaced(const void *file);

@@ -6,7 +6,7 @@
 // - It shows the time of writing that a file had at its first open. Here it shows the file's own.
 // - It takes a file for absent that is replaced just after it has found it. Here the open goes on, as any program's would.
 //
-// opens.c has the rest. Both rely on the arguments of the functions of Samba's that they name. With a release for which those have
+// opens.c and ranges.c have the rest. All rely on the arguments of the functions of Samba's that they name. With a release for which those have
 // not been checked the module does nothing, and an exported node then lets Samba neither delete nor rename.
 
 #include <dlfcn.h>
@@ -19,6 +19,7 @@
 
 #include "descriptors.h"
 #include "opens.h"
+#include "ranges.h"
 #include "rebind.h"
 
 #define MEANT_ATTRIBUTE "system.allmend.meant"
@@ -30,9 +31,11 @@
 static uint32_t (*their_close)(void *request, void *file, int kind);
 static uint32_t (*their_rename)(void *share, void *file, void *, void *, const char *, uint32_t, bool may_replace);
 static uint32_t (*their_open)(void *request);
+static bool (*is_in_chain)(const void *request);
 static int (*descriptor_of)(const void *file);
 
-static __thread bool is_opening;
+// The client's open that is under way.
+static __thread void *opening;
 
 // The client's close or rename that is under way.
 static __thread struct call {
@@ -178,6 +181,11 @@ static int our_removexattr(const char *path, const char *name)
     return stat(path, &other) != 0 ? -1 : is_stranger(&other) ? 0 : removexattr(path, name);
 }
 
+bool is_opening_in_chain(void)
+{
+    return opening && is_in_chain(opening);
+}
+
 bool is_closing(void)
 {
     return current.is_close;
@@ -208,15 +216,15 @@ static uint32_t our_rename(void *share, void *file, void *other, void *path, con
     current = (struct call){.file = file, .must_not_replace = !may_replace};
     uint32_t status = their_rename(share, file, other, path, name, attributes, may_replace);
     current = outer;
-    return status;
+    return status_of_rename(file, status);
 }
 
 static uint32_t our_open(void *request)
 {
-    bool outer = is_opening;
-    is_opening = true;
+    void *outer = opening;
+    opening = request;
     uint32_t status = their_open(request);
-    is_opening = outer;
+    opening = outer;
     return status;
 }
 
@@ -224,7 +232,7 @@ static uint32_t our_open(void *request)
 static int our_fstat(int fd, struct stat *attributes)
 {
     int result = fstat(fd, attributes);
-    if (result == 0 && is_opening && S_ISREG(attributes->st_mode) && attributes->st_nlink == 0)
+    if (result == 0 && opening && S_ISREG(attributes->st_mode) && attributes->st_nlink == 0)
         attributes->st_nlink = 1;
     return result;
 }
@@ -256,9 +264,10 @@ EXPORTED uint32_t samba_init_module(void *context)
         {"removexattr", our_removexattr, NULL},
     };
     descriptor_of = dlsym(RTLD_DEFAULT, "fsp_get_pathref_fd");
-    bool is_known = (is_older || is_release("4.22.")) && descriptor_of;
+    is_in_chain = dlsym(RTLD_DEFAULT, "smbd_smb2_is_compound");
+    bool is_known = (is_older || is_release("4.22.")) && descriptor_of && is_in_chain;
     const void *server = dlsym(RTLD_DEFAULT, "close_file_smb");
     bool is_bound = is_known && rebind(dlsym(RTLD_DEFAULT, "sys_fstat"), &(struct rebinding){"fstat", our_fstat, NULL}, 1)
-        && watch_opens_of(server) && rebind(server, calls, sizeof calls / sizeof *calls);
+        && watch_opens_of(server) && watch_locks_of(server) && rebind(server, calls, sizeof calls / sizeof *calls);
     return is_bound ? 0 : STATUS_REVISION_MISMATCH;
 }
