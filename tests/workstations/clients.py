@@ -320,13 +320,18 @@ class SmbLock:
     def close(self, file):
         self.call(self.CLOSE, struct.pack("<H6x16s", 24, file))
 
-    def call(self, command, body):
-        header = struct.pack(
-            "<4sH6xHH8xQ4xIQ16x", b"\xfeSMB", 64, command, 1, self.number, self.tree, self.session
-        )
+    def header(self, command, flags=0, length=0):
+        """`length` is that of a request which another follows in the same message."""
         self.number += 1
-        self.line.write(struct.pack(">I", len(header + body)) + header + body)
+        fields = command, 8, flags, length, self.number - 1, self.tree, self.session
+        return struct.pack("<4sH6xHHIIQ4xIQ16x", b"\xfeSMB", 64, *fields)
+
+    def send(self, message):
+        self.line.write(struct.pack(">I", len(message)) + message)
         self.line.flush()
+
+    def call(self, command, body):
+        self.send(self.header(command) + body)
         status = self.PENDING
         while status == self.PENDING:
             reply = self.line.read(*struct.unpack(">I", self.line.read(4)))

@@ -29,6 +29,7 @@ fn rig_with(options: &[&'static str]) -> Rig {
     fs::write(rig.dir().join("scenarios.py"), include_str!("scenarios.py")).unwrap();
     fs::write(rig.dir().join("guards.py"), include_str!("guards.py")).unwrap();
     fs::write(rig.dir().join("publishing.py"), include_str!("publishing.py")).unwrap();
+    fs::write(rig.dir().join("open_files.py"), include_str!("open_files.py")).unwrap();
     fs::write(rig.dir().join("single_requests.py"), include_str!("single_requests.py")).unwrap();
     rig
 }

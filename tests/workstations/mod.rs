@@ -2,4 +2,5 @@
 
 mod gateways;
 mod handles;
+mod open_files;
 mod publishing;

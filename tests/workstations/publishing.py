@@ -231,12 +231,25 @@ def lists_held():
     """The test holds the server's lookup of the link, and meanwhile removes that."""
     (node / "frames").mkdir()
     (node / "frames/claim").symlink_to("frame")
+    list_when_told()
+
+
+def lists_two_held():
+    """The same with a file, whose node then dies. Nobody else has seen it."""
+    frames = Path(farm) / "mnt/2/frames"
+    frames.mkdir()
+    for name in ["claim", "frame"]:
+        (frames / name).touch()
+    assert b"frame" in list_when_told()
+
+
+def list_when_told():
     client = BareNfs()
     frames = client.open("frames")
     print("ready")
     while not (node / "go").exists():
         time.sleep(0.01)
-    client.compound(client.at(frames), words(client.READDIR, 0, 0, 0, 0, 1 << 16, 1 << 16, 0))
+    return client.compound(client.at(frames), words(client.READDIR, 0, 0, 0, 0, 1 << 16, 1 << 16, 0))
 
 
 def opens_while_published():
@@ -253,4 +266,5 @@ def opens_while_published():
         look()
 
 
-globals()[name]()
+if __name__ == "__main__":
+    globals()[name]()

@@ -141,6 +141,24 @@ fn an_nfs_listing_outlives_a_link_that_is_freed_meanwhile() {
 }
 
 #[test]
+fn an_nfs_listing_outlives_a_file_and_the_node_that_has_freed_it() {
+    let rig = rig();
+    let gateway = Gateway::ganesha(&rig, 0);
+    let client = start(&rig, &gateway, "lists_two_held");
+    client.wait_for_log("ready");
+    rig.set_failpoints("fuse.lookup.begin hold");
+    rig.shell("touch 1/go");
+    rig.node(0).wait_for_failpoint("fuse.lookup.begin");
+    rig.node(2).set_failpoints("fs.orphan.after_commit sleep:1");
+    rig.shell("rm 2/frames/claim");
+    rig.node(2).wait_for_failpoint("fs.orphan.after_commit");
+    rig.shell("sync 2/frames");
+    rig.node(2).kill();
+    rig.set_failpoints("");
+    assert!(client.wait().success(), "{}", client.log());
+}
+
+#[test]
 fn an_nfs_open_finds_a_file_that_is_being_replaced() {
     expect(Gateway::ganesha, "opens_while_published");
 }

@@ -9,17 +9,28 @@ from clients import BareNfs, SmbLock, opaque, words
 class SmbRequests(SmbLock):
     QUERY_DIRECTORY, QUERY_INFO, SET_INFO = 14, 16, 17
     READ, CHANGE, DELETE = 0x80000000, 0xC0000000, 0x10000
+    SHARED, EXCLUSIVE, UNLOCKED = 0x11, 0x12, 0x4
 
     def __init__(self):
         self.connect()
 
-    def begin(self, path, rights=READ | DELETE):
-        """Opens a file. Returns its handle, and the time of writing in the reply."""
+    def opening(self, path, rights, shared=7, options=0, extras=b""):
         path = path.replace("/", "\\").encode("utf-16le")
-        reply = self.call(
-            self.CREATE, struct.pack("<H22xI4xII4xHH8x", 57, rights, 7, 1, 120, len(path)) + path
-        )
+        places = 120, len(path), 120 + len(padded(path)) if extras else 0, len(extras)
+        return struct.pack("<H22xI4xIIIHHII", 57, rights, shared, 1, options, *places) + padded(path) + extras
+
+    def begin(self, path, rights=READ | DELETE, **details):
+        """Opens a file. Returns its handle, and the time of writing in the reply."""
+        reply = self.call(self.CREATE, self.opening(path, rights, **details))
         return reply[64:80], nanoseconds(reply, 24)
+
+    def resume(self, path, file):
+        """Asks for a handle of an earlier connection."""
+        return self.begin(path, self.CHANGE, extras=struct.pack("<4xHH2xHI4s4x", 16, 4, 24, 16, b"DHnC") + file)[0]
+
+    def lock(self, file, how, count=1 << 63):
+        """Without a `count` it is what Linux sends for `flock`."""
+        self.call(self.LOCK, struct.pack("<HH4x16sQQI4x", 48, 1, file, 0, count, how))
 
     def end(self, file):
         """Closes a file, and returns the time of writing in the reply."""
@@ -38,15 +49,47 @@ class SmbRequests(SmbLock):
         return reply[8:]
 
     def set(self, file, kind, value):
-        self.call(self.SET_INFO, struct.pack("<HBBIH6x16s", 33, 1, kind, len(value), 96, file) + value)
+        self.call(self.SET_INFO, setting(file, kind, value))
 
     def delete(self, file):
         self.set(file, 13, b"\1")
         self.close(file)
 
     def move(self, file, path, replaces=False):
-        path = path.replace("/", "\\").encode("utf-16le")
-        self.set(file, 10, struct.pack("<B15xI", replaces, len(path)) + path + bytes(4))
+        self.set(file, 10, destination(path, replaces))
+
+    def replace(self, old, new):
+        """Opens, renames and closes in one message, as Linux does. Returns the first status that is an error."""
+        opened, related = b"\xff" * 16, 4
+        opening, moving = self.opening(old, self.DELETE), padded(setting(opened, 10, destination(new, True)))
+        self.send(
+            self.header(self.CREATE, 0, 64 + len(opening))
+            + opening
+            + self.header(self.SET_INFO, related, 64 + len(moving))
+            + moving
+            + self.header(self.CLOSE, related)
+            + struct.pack("<H6x16s", 24, opened)
+        )
+        statuses, reply = [], b""
+        while len(statuses) < 3:
+            reply = reply or self.line.read(*struct.unpack(">I", self.line.read(4)))
+            status, length = struct.unpack_from("<8xI8xI", reply)
+            statuses += [status] * (status != self.PENDING)
+            reply = reply[length or len(reply) :]
+        return next(filter(None, statuses), 0)
+
+
+def padded(data):
+    return data + bytes(8 - len(data) % 8)
+
+
+def setting(file, kind, value):
+    return struct.pack("<HBBIH6x16s", 33, 1, kind, len(value), 96, file) + value
+
+
+def destination(path, replaces):
+    path = path.replace("/", "\\").encode("utf-16le")
+    return struct.pack("<B15xI", replaces, len(path)) + path + bytes(4)
 
 
 def nanoseconds(reply, offset):

@@ -3,6 +3,9 @@
 //
 // The kernel makes handles of its inodes, and has one for each name of a file. Ganesha would take those for several files, so it is
 // given the one handle that the node names.
+//
+// If a name of a listing is gone at its walk, Ganesha fails the listing with ENOENT. Programs take that for the directory's end.
+// Here the client is told to ask again.
 
 #include "found.h"
 
@@ -31,6 +34,17 @@ static __thread struct {
     bool has_handle;
     unsigned char handle[HANDLE_BYTES];
 } found = {.fd = -1, .dir = -1};
+
+// The directory whose names the thread has read, for as long as that is open.
+static __thread int listed = -1;
+
+static int (*their_read)(int dir, char *entries, unsigned room, off_t *position);
+
+static int our_read(int dir, char *entries, unsigned room, off_t *position)
+{
+    listed = dir;
+    return their_read(dir, entries, room, position);
+}
 
 void forget_found(void)
 {
@@ -70,11 +84,13 @@ static bool find(int dir, const char *name)
 {
     for (int walks = 0; !is_found(dir, name); walks++) {
         if (walks == WALKS_MAX) {
-            // It is a listing that has shown the name. On this error the client asks for that again.
+            // On this error the client asks again.
             errno = EBUSY;
             return false;
         }
         int fd = openat(dir, name, O_PATH | O_NOFOLLOW | O_CLOEXEC);
+        if (fd < 0 && dir == listed && (errno == ENOENT || errno == ESTALE))
+            errno = EBUSY;
         if (fd < 0 || (!keep(dir, name, fd) && errno != ESTALE && errno != ENOENT))
             return false;
     }
@@ -150,11 +166,14 @@ void forget_directory(int fd)
 {
     if (fd == found.dir)
         found.dir = -1;
+    if (fd == listed)
+        listed = -1;
 }
 
 bool keep_finds_of(const void *backend)
 {
     static const struct rebinding calls[] = {
+        {"vfs_readents", our_read, &their_read},
         {"fstatat64", our_fstatat, NULL},
         {"readlinkat", our_readlinkat, NULL},
         {"name_to_handle_at", our_name_to_handle_at, NULL},

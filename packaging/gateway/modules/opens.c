@@ -2,7 +2,7 @@
 //   Here the name goes when the handle that has asked for that is closed, and at no other close.
 // - It refuses to rename onto a file that is open. Linux's client then deletes that file, and the program its new version.
 //   Here it refuses only for a handle that does not share deletion.
-// - That client takes any "access denied" of a rename for that refusal. Here it hears another error, and leaves the target alone.
+// - That client takes any "access denied" of a rename for that refusal. Here it hears "read-only", and leaves the target alone.
 // - After a cut, Linux's client asks for its old handles. If it hears "not found" it opens the names afresh, whichever files have
 //   them and whoever has had the locks. Here it hears an error that it passes on.
 
@@ -19,8 +19,8 @@
 #define DELETES_AT_CLOSE 0x1000
 
 #define STATUS_ACCESS_DENIED 0xC0000022
-#define STATUS_PRIVILEGE_NOT_HELD 0xC0000061
 #define STATUS_FILE_INVALID 0xC0000098
+#define STATUS_WRITE_PROTECTED 0xC00000A2
 
 struct file_id {
     uint64_t parts[3];
@@ -52,7 +52,7 @@ void forget_open(const void *file)
 
 static uint32_t as_final(uint32_t status)
 {
-    return status == STATUS_ACCESS_DENIED ? STATUS_PRIVILEGE_NOT_HELD : status;
+    return status == STATUS_ACCESS_DENIED ? STATUS_WRITE_PROTECTED : status;
 }
 
 uint32_t status_of_rename(const void *file, uint32_t status)

@@ -38,6 +38,17 @@ static void **slot_of(const struct link_map *library, const char *name)
     return NULL;
 }
 
+// A library that a server has loaded by itself keeps its own functions out of the common scope.
+static void *function_of(const struct link_map *library, const char *name)
+{
+    void *function = dlsym(RTLD_DEFAULT, name), *loaded = function ? NULL : dlopen(library->l_name, RTLD_LAZY | RTLD_NOLOAD);
+    if (loaded) {
+        function = dlsym(loaded, name);
+        dlclose(loaded);
+    }
+    return function;
+}
+
 static int protect(void **slot, int rights)
 {
     uintptr_t page = sysconf(_SC_PAGESIZE);
@@ -65,12 +76,12 @@ bool rebind(const void *member, const struct rebinding *all, size_t count)
         return false;
     for (size_t i = 0; i < count; i++) {
         void **slot = slot_of(library, all[i].name);
-        if (!slot || !dlsym(RTLD_DEFAULT, all[i].name) || protect(slot, PROT_READ | PROT_WRITE) != 0)
+        if (!slot || !function_of(library, all[i].name) || protect(slot, PROT_READ | PROT_WRITE) != 0)
             return false;
     }
     for (size_t i = 0; i < count; i++) {
         // The slot itself may not have been resolved yet.
-        void *theirs = dlsym(RTLD_DEFAULT, all[i].name);
+        void *theirs = function_of(library, all[i].name);
         if (all[i].theirs)
             memcpy(all[i].theirs, &theirs, sizeof theirs);
         *slot_of(library, all[i].name) = all[i].ours;

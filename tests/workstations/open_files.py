@@ -1,0 +1,149 @@
+"""What becomes of the files that clients have open or locked. The requests are those that Linux's clients send.
+
+Usage: as for publishing.py
+"""
+
+import fcntl
+import os
+import time
+from ctypes import c_uint64
+
+from clients import Nfs
+from publishing import name, node, put, refusal, server, shown
+from single_requests import SmbRequests
+
+ACCESS_DENIED, NOT_FOUND, COLLISION = 0xC0000022, 0xC0000034, 0xC0000035
+DELETES_AT_CLOSE = 0x1000
+
+
+def is_free(name, call=fcntl.flock, mode=fcntl.LOCK_EX):
+    """Whether a job gets that lock."""
+    with open(node / name, "r+") as file:
+        if refusal(call, file, mode | fcntl.LOCK_NB):
+            return False
+        call(file, fcntl.LOCK_UN)
+        return True
+
+
+def deletes_at_once():
+    """While a viewer has the frame open, on this workstation or on another."""
+    client = SmbRequests()
+    ways = [
+        lambda: client.close(client.begin("frame", client.DELETE, options=DELETES_AT_CLOSE)[0]),
+        lambda: client.delete(client.begin("frame")[0]),
+    ]
+    for viewer in [client, SmbRequests()]:
+        for delete in ways:
+            put(frame="bad")
+            viewed = viewer.begin("frame", viewer.READ)[0]
+            delete()
+            left = shown()
+            put(frame="good")
+            viewer.close(viewed)
+            assert (left, shown()) == ({}, {"frame": "good"}), (left, shown())
+
+
+def takes_a_delete_back():
+    put(frame="good")
+    client, viewer = SmbRequests(), SmbRequests()
+    viewed, file = viewer.begin("frame", viewer.READ)[0], client.begin("frame")[0]
+    client.set(file, 13, b"\1")
+    viewer.close(viewed)
+    client.set(file, 13, b"\0")
+    client.close(file)
+    assert shown() == {"frame": "good"}
+
+
+def saves_onto_an_open_file():
+    put(scene="old", part="new")
+    client = SmbRequests()
+    client.begin("scene", client.READ)
+    guard = client.begin("scene", client.READ, shared=3)[0]
+    assert client.replace("part", "scene")
+    assert shown() == {"scene": "old", "part": "new"}
+    client.close(guard)
+    assert client.replace("part", "scene") == 0
+    assert shown() == {"scene": "new"}
+
+
+def is_refused_a_rename():
+    """On either of those two errors the client would delete the target."""
+    (node / "final").mkdir(0o755)
+    put(**{"final/scene": "new", "part": "new", "scene": "old"})
+    client = SmbRequests()
+    for old, new in [("final/scene", "scene"), ("part", "final/scene")]:
+        assert client.replace(old, new) not in (0, ACCESS_DENIED, COLLISION), (old, new)
+    assert refusal(client.begin, "final/scene", client.DELETE) == hex(ACCESS_DENIED)
+
+
+def gets_no_old_handle():
+    """On "not found" the client would open the name afresh, and go on."""
+    put(scene="old")
+    client = SmbRequests()
+    file = client.begin("scene", client.CHANGE)[0]
+    client.line.close()
+    client.connect()
+    assert refusal(client.resume, "scene", file) not in (None, hex(NOT_FOUND))
+    client.write(client.begin("scene", client.CHANGE)[0], b"new")
+
+
+def meets_flocks():
+    put(counter="0")
+    if server.startswith("nfs"):
+        client = Nfs(server)
+        file = client.open("counter", writes=True)
+        lock, unlock = (lambda how=how: client.call("lockf", file, how, c_uint64(-1)) for how in (1, 2))
+    else:
+        client = SmbRequests()
+        file = client.begin("counter", client.READ)[0]
+        lock, unlock = (lambda how=how: client.lock(file, how) for how in (client.EXCLUSIVE, client.UNLOCKED))
+    lock()
+    assert not is_free("counter", mode=fcntl.LOCK_SH)
+    unlock()
+    assert is_free("counter")
+    for call, other in [(fcntl.flock, fcntl.lockf), (fcntl.lockf, fcntl.flock)]:
+        with open(node / "counter", "r+") as job:
+            call(job, fcntl.LOCK_EX)
+            assert refusal(lock)
+            # Neither is anything left of that try, nor do a job's two kinds meet.
+            other(job, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            for each in (call, other):
+                each(job, fcntl.LOCK_UN)
+    lock()
+    client.close(file)
+    while not is_free("counter"):
+        time.sleep(0.01)
+
+
+def shares_a_lock():
+    """Two programs of one workstation read under a lock."""
+    put(database="rows")
+    client = SmbRequests()
+    first, second = (client.begin("database", client.READ)[0] for _ in range(2))
+    for file in (first, second):
+        client.lock(file, client.SHARED, 4)
+    client.lock(first, client.UNLOCKED, 4)
+    assert not is_free("database", fcntl.lockf) and is_free("database")
+    client.lock(second, client.UNLOCKED, 4)
+    assert is_free("database", fcntl.lockf)
+    for file in (first, second):
+        client.lock(file, client.SHARED, 4)
+    client.close(first)
+    assert not is_free("database", fcntl.lockf)
+
+
+def writes_after_its_unlock():
+    """Linux 6.12 keeps the write in its cache until then."""
+    put(counter="0")
+    client = SmbRequests()
+    file = client.begin("counter", client.CHANGE)[0]
+    client.lock(file, client.EXCLUSIVE, 1)
+    client.lock(file, client.UNLOCKED, 1)
+    with open(node / "counter", "r+") as job:
+        fcntl.lockf(job, fcntl.LOCK_EX)
+        os.write(job.fileno(), b"7")
+    refusal(client.write, file, b"1")
+    assert shown() == {"counter": "7"}, "it has overwritten the job's work"
+
+
+globals()[name]()

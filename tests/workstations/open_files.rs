@@ -1,0 +1,58 @@
+//! The files that clients of a gateway have open or locked. `open_files.py` has what the clients do.
+
+use super::gateways::{Gateway, rig, script_command};
+use crate::rejoining::rig::Rig;
+
+#[track_caller]
+fn expect(serve: fn(&Rig, usize) -> Gateway, name: &str) {
+    let rig = rig();
+    let gateway = serve(&rig, 0);
+    rig.run_command(script_command(&rig, &gateway, "open_files.py", name)).expect_success();
+}
+
+#[test]
+fn an_smb_delete_of_an_open_file_spares_what_a_job_renders_afterwards() {
+    expect(Gateway::samba, "deletes_at_once");
+}
+
+#[test]
+fn an_smb_delete_can_be_taken_back_though_a_viewer_has_closed_the_file() {
+    expect(Gateway::samba, "takes_a_delete_back");
+}
+
+#[test]
+fn an_smb_client_saves_onto_a_file_that_it_has_open_unless_that_handle_forbids_it() {
+    expect(Gateway::samba, "saves_onto_an_open_file");
+}
+
+#[test]
+fn a_refused_rename_does_not_make_linuxs_smb_client_delete_the_target() {
+    expect(Gateway::samba, "is_refused_a_rename");
+}
+
+#[test]
+fn after_a_cut_linuxs_smb_client_is_not_led_to_open_its_files_afresh() {
+    expect(Gateway::samba, "gets_no_old_handle");
+}
+
+#[test]
+fn an_nfs_clients_flock_and_a_jobs_exclude_each_other() {
+    expect(Gateway::ganesha, "meets_flocks");
+}
+
+#[test]
+fn an_smb_clients_flock_and_a_jobs_exclude_each_other() {
+    expect(Gateway::samba, "meets_flocks");
+}
+
+#[test]
+fn each_handle_of_an_smb_client_has_its_own_read_lock() {
+    expect(Gateway::samba, "shares_a_lock");
+}
+
+#[test]
+fn an_smb_write_that_its_unlock_has_overtaken_spares_a_jobs_work() {
+    allmend_env::known_bug("linuxs-smb-client-unlocks-too-soon", "it has overwritten", || {
+        expect(Gateway::samba, "writes_after_its_unlock")
+    });
+}
