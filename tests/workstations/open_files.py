@@ -7,6 +7,7 @@ import fcntl
 import os
 import time
 from ctypes import c_uint64
+from functools import partial
 
 from clients import Nfs
 from publishing import name, node, put, refusal, server, shown
@@ -87,16 +88,22 @@ def gets_no_old_handle():
     client.write(client.begin("scene", client.CHANGE)[0], b"new")
 
 
-def meets_flocks():
-    put(counter="0")
+def open_to_flock(name):
+    """Returns a new client's calls to lock, unlock and close it."""
     if server.startswith("nfs"):
         client = Nfs(server)
-        file = client.open("counter", writes=True)
-        lock, unlock = (lambda how=how: client.call("lockf", file, how, c_uint64(-1)) for how in (1, 2))
+        file = client.open(name, writes=True)
+        calls = [partial(client.call, "lockf", file, how, c_uint64(-1)) for how in (1, 2)]
     else:
         client = SmbRequests()
-        file = client.begin("counter", client.READ)[0]
-        lock, unlock = (lambda how=how: client.lock(file, how) for how in (client.EXCLUSIVE, client.UNLOCKED))
+        file = client.begin(name, client.READ)[0]
+        calls = [partial(client.lock, file, how) for how in (client.EXCLUSIVE, client.UNLOCKED)]
+    return *calls, partial(client.close, file)
+
+
+def meets_flocks():
+    put(counter="0")
+    lock, unlock, _ = open_to_flock("counter")
     lock()
     assert not is_free("counter", mode=fcntl.LOCK_SH)
     unlock()
@@ -109,8 +116,9 @@ def meets_flocks():
             other(job, fcntl.LOCK_EX | fcntl.LOCK_NB)
             for each in (call, other):
                 each(job, fcntl.LOCK_UN)
+    lock, _, close = open_to_flock("counter")
     lock()
-    client.close(file)
+    close()
     while not is_free("counter"):
         time.sleep(0.01)
 
