@@ -268,6 +268,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A writer of LMDB slept for ever](bugs/a-futex-was-woken-on-one-node-only.md)
 - [A failover that held a node several times got it fenced](bugs/repeated-holds-are-taken-for-lag.md)
 - [An SMB client outlived its lock](bugs/an-smb-client-outlived-its-lock.md)
+- [Linux's SMB client unlocks too soon](bugs/linuxs-smb-client-unlocks-too-soon.md)
 - [Samba deleted a newer file](bugs/samba-deleted-a-newer-file.md)
 - [`mkfs --force` wiped a mounted volume, and `fsck` fenced its nodes](bugs/tools-take-a-mounted-volume.md)
 - [One unreadable coordinating sector stopped every mount, recovery or repair](bugs/unreadable-sector-stops-mounts-and-repair.md)
@@ -368,6 +369,9 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [The manual's restore of a damaged file did nothing](bugs/the-manuals-restore-did-nothing.md)
 - [Bytes that `sendfile` had sent turned into zeros](bugs/sent-bytes-turned-into-zeros.md)
 - [Over SMB, every file dated from 1970](bugs/samba-showed-wrong-times.md)
+- [An SMB delete took a later render](bugs/an-smb-delete-took-a-later-render.md)
+- [A save over SMB lost both versions](bugs/a-save-over-smb-lost-both-versions.md)
+- [A workstation's lock did not keep jobs out](bugs/a-workstations-lock-missed-jobs.md)
 - [The node knew only the mount that it had made](bugs/mounts-of-containers-were-not-found.md)
 - [Everybody waited for a whole sweep](bugs/everybody-waited-for-a-whole-sweep.md)
 - [Deep trees broke the operator's tools](bugs/deep-trees-broke-the-operators-tools.md)

@@ -19,32 +19,26 @@ NFS needs none of this: Ganesha gives no lock back, and Linux's client then says
 
 **Tests.** `an_smb_client_that_has_lost_a_lock_changes_nothing_until_it_closes_that_file` and the two after it. Their client reconnects as Linux's does.
 
+## After a restart of Samba
+
+**Found by** a tester (a model), who showed that it takes no lock. A job published a new version, and Samba restarted. A descriptor of the old version then wrote into the new one, with no error.
+
+**Wrong guess:** this page held that a reopen looks like any open, so that only Linux or Samba could end this. But `cifs_reopen_file` first asks for its old handle, even if that was not durable.
+It opens the name afresh only if it hears "not found". Any other error goes to the program.
+
+**Fix.** [Samba's module](../decisions/gateway-modules.md) answers that request with `STATUS_FILE_INVALID`. Programs get `EIO` from their old descriptors, and can open the files again. The clients of 6.1 and 6.12 were tried.
+The first version took over `smb2srv_open_recreate`, and changed nothing: Samba says "not found" to Linux's request before it gets there.
+
+**Cost.** After any cut, every file that a Linux workstation had open gives errors, even if nobody has touched it. To spare those would take a record of each handle that outlasts the server.
+Nor could it be applied safely, since the fresh open that follows is not tied to the refused one.
+
+**Test.** `after_a_cut_linuxs_smb_client_is_not_led_to_open_its_files_afresh` in `tests/workstations/open_files.rs`.
+
 ## What is left
 
-If Samba or its machine restarts, or the connection breaks, Linux's client still goes on. The node sees only a close, and later an open like any other.
-`nor_does_that_smb_client_if_samba_restarts` is expected to fail.
+- With the mount option `nolease` the client does not ask for its old handle. To the node that is a new process that opens, locks and writes.
+- A client that has lost a lock with its server can still change other files. Nothing says when its programs have closed the locked one, so a refusal could never end. The same goes for NFS, where one process serves all clients.
 
-An NFS client that has lost a lock can still change other files, since one process serves all clients.
+`nor_does_that_smb_client_if_samba_restarts` does both, and is expected to fail.
 
-## Why only Linux or Samba can end it
-
-[The terms](../decisions/what-counts-as-outside.md) say what counts. This holds for the clients of 6.1, 6.12 and 7.3.
-
-**The path.** After a cut, the next use of a file calls `cifs_reopen_file`. That opens it by name and calls `cifs_relock_file`, whose result it drops. The write then goes out on the new handle.
-If a job has taken the lock and released it meanwhile, the relock even succeeds. To the node this is a new process that opens, locks and writes, as a new program on that workstation would.
-
-| Lever | Why it fails |
-|---|---|
-| Refuse the new lock | The client drops the answer. |
-| `durable handles = yes` | A handle dies with its `smbd`. When the client hears that, it opens the file afresh. |
-| `strict locking` | It refuses a write only while somebody else has the lock. |
-| `locking = no`, `posix locking = no` | Locks then succeed, and exclude no job at all. |
-| Keep a dead `smbd`'s locks | The client can come back at any time, or never (term 2). And after a broken connection `smbd` unlocks, just as for a program. |
-| Refuse the file to new processes, or the share to that workstation | Nothing says when its programs have closed their files, so the refusal could never end (terms 1 and 2). |
-| Refuse all locks, or all writes, over SMB | Every client would lose them, Windows too (term 1). |
-
-Only Samba sees a difference: the client names its old session when it sets up the new one. `smbd` uses that just to close the old, and no setting refuses it.
-
-**The smallest change** is in the client: mark a file that had locks when it was cut off, and fail its reads and writes. To heed the result of `cifs_relock_file` is not enough.
-
-**NFS** does that (`NFS_LOCK_LOST`), and so does **CephFS** (`CEPH_I_ERROR_FILELOCK`). Both fail only that file. Nor can a gateway do more for an NFS client, since Ganesha does not say whose call it makes.
+**The smallest change** is in the client: mark a file that had locks when it was cut off, and fail its reads and writes. **NFS** does that (`NFS_LOCK_LOST`), and so does **CephFS** (`CEPH_I_ERROR_FILELOCK`). Both fail only that file.

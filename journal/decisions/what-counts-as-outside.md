@@ -36,7 +36,7 @@ Neither was run, and their servers were not read. No upstream change was built.
 | [The offset after an append](../bugs/append-went-by-an-old-size.md) | Outside, by terms 1 and 7 |
 | [Zeros from `splice`](../bugs/reads-gave-zeros-past-the-end.md) | Outside |
 | [A renamed program's path](../bugs/a-renamed-program-keeps-its-old-path.md) | Ours, but for a silent node or a race. Fixed |
-| [An SMB client's locks](../bugs/an-smb-client-outlived-its-lock.md) | Outside |
+| [An SMB client's locks](../bugs/an-smb-client-outlived-its-lock.md) | Outside, it seemed. Most of it has since been fixed. |
 | [Ganesha's parents](../bugs/ganesha-keeps-old-parents.md) | Outside |
 | [`access` of an immutable file](flags-and-overlays.md#why-only-linux-can-end-it) | Outside, by terms 1 and 5 |
 | [A refused lookup detaches mounts](../bugs/refused-calls-do-harm.md) | Ours. Fixed |

@@ -5,7 +5,6 @@ Usage: as for publishing.py
 
 import fcntl
 import os
-import time
 from ctypes import c_uint64
 from functools import partial
 
@@ -88,22 +87,16 @@ def gets_no_old_handle():
     client.write(client.begin("scene", client.CHANGE)[0], b"new")
 
 
-def open_to_flock(name):
-    """Returns a new client's calls to lock, unlock and close it."""
-    if server.startswith("nfs"):
-        client = Nfs(server)
-        file = client.open(name, writes=True)
-        calls = [partial(client.call, "lockf", file, how, c_uint64(-1)) for how in (1, 2)]
-    else:
-        client = SmbRequests()
-        file = client.begin(name, client.READ)[0]
-        calls = [partial(client.lock, file, how) for how in (client.EXCLUSIVE, client.UNLOCKED)]
-    return *calls, partial(client.close, file)
-
-
 def meets_flocks():
     put(counter="0")
-    lock, unlock, _ = open_to_flock("counter")
+    if is_nfs := server.startswith("nfs"):
+        client = Nfs(server)
+        file = client.open("counter", writes=True)
+        lock, unlock = (partial(client.call, "lockf", file, how, c_uint64(-1)) for how in (1, 2))
+    else:
+        client = SmbRequests()
+        file = client.begin("counter", client.READ)[0]
+        lock, unlock = (partial(client.lock, file, how) for how in (client.EXCLUSIVE, client.UNLOCKED))
     lock()
     assert not is_free("counter", mode=fcntl.LOCK_SH)
     unlock()
@@ -116,11 +109,10 @@ def meets_flocks():
             other(job, fcntl.LOCK_EX | fcntl.LOCK_NB)
             for each in (call, other):
                 each(job, fcntl.LOCK_UN)
-    lock, _, close = open_to_flock("counter")
     lock()
-    close()
-    while not is_free("counter"):
-        time.sleep(0.01)
+    # libnfs cannot close a file that it has locked.
+    unlock() if is_nfs else client.close(file)
+    assert is_free("counter")
 
 
 def shares_a_lock():
