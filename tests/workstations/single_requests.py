@@ -26,7 +26,9 @@ class SmbRequests(SmbLock):
 
     def resume(self, path, file):
         """Asks for a handle of an earlier connection."""
-        return self.begin(path, self.CHANGE, extras=struct.pack("<4xHH2xHI4s4x", 16, 4, 24, 16, b"DHnC") + file)[0]
+        return self.begin(
+            path, self.CHANGE, extras=struct.pack("<4xHH2xHI4s4x", 16, 4, 24, 16, b"DHnC") + file
+        )[0]
 
     def lock(self, file, how, count=1 << 63):
         """Without a `count` it is what Linux sends for `flock`."""
