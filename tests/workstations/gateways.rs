@@ -109,6 +109,11 @@ impl Gateway {
         );
         let server = serve(rig, &prepare, &smbd);
         server.wait_for_log("waiting for connections");
+        // Until this helper of Samba's has started, a client that connects to a share is told "no memory".
+        wait_until("Samba's notifier", || {
+            String::from_utf8_lossy(&fs::read(format!("{state}/names.tdb")).unwrap())
+                .contains("notify-daemon")
+        });
         let address = path.display().to_string();
         Self { server, lasting_address: address.clone(), address }
     }
