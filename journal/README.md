@@ -254,7 +254,6 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Calls went by the dentry of a directory that another node had removed](bugs/calls-went-by-a-removed-directorys-dentry.md)
 - [A user could take a dead stand-in disk's port](bugs/disk-does-not-prove-itself.md)
 - [After a blackout with a full table of registrations, nothing could mount](bugs/full-table-of-registrations-locks-everybody-out.md)
-- [Ganesha left a read unanswered](bugs/ganesha-left-a-read-unanswered.md)
 - [Ganesha acted as root for its clients](bugs/ganesha-acted-as-root.md)
 - [`getcwd` below a moved directory shows the old path while a parent is busy](bugs/getcwd-below-a-moved-directory-shows-the-old-path.md)
 - [A pause of a whole machine killed jobs that only read](bugs/a-pause-killed-readers.md)
@@ -369,6 +368,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [The manual's restore of a damaged file did nothing](bugs/the-manuals-restore-did-nothing.md)
 - [Bytes that `sendfile` had sent turned into zeros](bugs/sent-bytes-turned-into-zeros.md)
 - [Over SMB, every file dated from 1970](bugs/samba-showed-wrong-times.md)
+- [Ganesha left a read unanswered](bugs/ganesha-left-a-read-unanswered.md)
 - [An SMB delete took a later render](bugs/an-smb-delete-took-a-later-render.md)
 - [A save over SMB lost both versions](bugs/a-save-over-smb-lost-both-versions.md)
 - [A workstation's lock did not keep jobs out](bugs/a-workstations-lock-missed-jobs.md)

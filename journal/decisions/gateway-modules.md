@@ -51,3 +51,8 @@ Medians in ms, of three alternating runs. The machine was overloaded, and the ne
 | The same while two nodes create files there | 64, 55, 55 | 9.2, 7.0, 23 |
 
 What the last of these costs those two nodes was not measured.
+
+## With Linux's own clients
+
+A later tester used those, and showed losses that Samba's own clients had hidden. Each fix was tried with the clients of 6.12 or 6.1, and those for deletes, renames, locks and cuts with Samba 4.22.6 too.
+The tests send the same requests by themselves. One of them failed once in 50 starved runs, before its first request: Samba takes connections before its notifier has started, and then refuses the share. The tests now wait for that.

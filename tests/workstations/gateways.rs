@@ -72,6 +72,11 @@ fn serve(rig: &Rig, prepare: &str, server: &str) -> Process {
 
 impl Gateway {
     pub(super) fn ganesha(rig: &Rig, node: usize) -> Self {
+        Self::ganesha_with(rig, node, "")
+    }
+
+    /// With these further `variables` in its environment.
+    pub(super) fn ganesha_with(rig: &Rig, node: usize, variables: &str) -> Self {
         let (path, mount) = (rig.dir().join("ganesha.conf"), rig.node(node).root().display().to_string());
         let changes = [("/mnt/farm", &*mount), ("192.0.2.0/24", "127.0.0.1")];
         configure(&path, include_str!("../../packaging/gateway/ganesha.conf"), &changes);
@@ -79,8 +84,11 @@ impl Gateway {
         // The checkout may be in `/var`, which the server does not see.
         write_starter(rig, &build_module(rig, "ganesha"));
         let starter = rig.dir().join("start");
-        let server =
-            serve(rig, prepare, &format!("sh '{}' -F -L STDOUT -f {}", starter.display(), path.display()));
+        let server = serve(
+            rig,
+            prepare,
+            &format!("{variables} sh '{}' -F -L STDOUT -f {}", starter.display(), path.display()),
+        );
         server.wait_for_log("NFS SERVER INITIALIZED");
         Self { server, address: "nfs://127.0.0.1/farm?version=4".into(), lasting_address: "nfs".into() }
     }

@@ -5,10 +5,13 @@ Usage: as for publishing.py
 
 import fcntl
 import os
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
 from ctypes import c_uint64
 from functools import partial
 
-from clients import Nfs
+from clients import BareNfs, Nfs
 from publishing import name, node, put, refusal, server, shown
 from single_requests import SmbRequests
 
@@ -130,6 +133,20 @@ def shares_a_lock():
         client.lock(file, client.SHARED, 4)
     client.close(first)
     assert not is_free("database", fcntl.lockf)
+
+
+def reads_unopened():
+    """Ganesha opens the file by itself for such reads, and tries to close it every second."""
+    (node / "plate").write_bytes(b"7" * (1 << 20))
+    socket.setdefaulttimeout(30)
+    client = BareNfs()
+    file, end = client.open("plate"), time.monotonic() + 3
+
+    def read(_):
+        while time.monotonic() < end:
+            assert client.read(file) == b"7" * (1 << 19)
+
+    list(ThreadPoolExecutor(4).map(read, range(4)))
 
 
 def writes_after_its_unlock():

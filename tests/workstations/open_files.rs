@@ -51,6 +51,16 @@ fn each_handle_of_an_smb_client_has_its_own_read_lock() {
 }
 
 #[test]
+fn each_nfs_read_is_answered_while_the_server_tries_to_close_its_file() {
+    let rig = rig();
+    std::fs::write(rig.dir().join("slow_reaper.c"), include_str!("slow_reaper.c")).unwrap();
+    let library = rig.dir().join("slow_reaper").display().to_string();
+    rig.shell(&format!("cc -D_GNU_SOURCE -shared -fPIC -o {library}.so {library}.c"));
+    let gateway = Gateway::ganesha_with(&rig, 0, &format!("LD_PRELOAD={library}.so"));
+    rig.run_command(script_command(&rig, &gateway, "open_files.py", "reads_unopened")).expect_success();
+}
+
+#[test]
 fn an_smb_write_that_its_unlock_has_overtaken_spares_a_jobs_work() {
     allmend_env::known_bug("linuxs-smb-client-unlocks-too-soon", "it has overwritten", || {
         expect(Gateway::samba, "writes_after_its_unlock")

@@ -3,7 +3,7 @@
 // file it links. Here it does both as its client, so that the kernel and the node judge them like any other call.
 // flocks.h and found.c have the rest.
 //
-// This relies on the arguments of five functions of Ganesha's, and on where it keeps its client's credentials. With a release for
+// This relies on the arguments of the functions of Ganesha's that it names, and on where it keeps its client's credentials. With a release for
 // which they have not been checked, Ganesha does not start.
 
 #include <dlfcn.h>
@@ -36,6 +36,7 @@ struct request {
 };
 
 static struct status (*their_open)(void *, void *, unsigned flags, int creation, const char *, void *, void *, void *, void *);
+static struct status (*their_wait)(void *descriptor, bool gives_up);
 static void (*their_end)(void);
 static void (*their_pause)(void);
 static void (*take_credentials)(const void *credentials);
@@ -83,6 +84,13 @@ static void our_pause(void)
 {
     forget_found();
     their_pause();
+}
+
+// The thread that closes idle files gives up on a busy one without waking those who have begun to wait for it. Here it waits too.
+static struct status our_wait(void *descriptor, bool gives_up)
+{
+    (void)gives_up;
+    return their_wait(descriptor, false);
 }
 
 static int our_open_by_handle_at(int mount, struct file_handle *handle, int flags)
@@ -178,6 +186,7 @@ __attribute__((constructor)) static void start(void)
         {"fsal_open2", our_open, &their_open},
         {"release_op_context", our_end, &their_end},
         {"suspend_op_context", our_pause, &their_pause},
+        {"fsal_start_fd_work", our_wait, &their_wait},
         {"dlopen", our_dlopen, NULL},
     };
     Dl_info library;
