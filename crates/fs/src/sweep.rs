@@ -29,6 +29,10 @@ impl space::Files for Fs {
         Box::pin(self.call_in_trash(blocks))
     }
 
+    fn is_trash_empty(&self) -> LocalBoxFuture<'_, bool> {
+        Box::pin(self.finds_trash_empty())
+    }
+
     fn has_read_quotas(&self) -> LocalBoxFuture<'_, bool> {
         Box::pin(async { self.read_quotas().await.is_ok_and(|table| table.version != 0) })
     }

@@ -29,6 +29,8 @@ pub(crate) enum Prize {
     Orphan,
     /// What the buffer has reserved for the worst case.
     Buffer,
+    /// The orphans that are kept for a successor. It goes by the root's id, and waits for the locks of the trash.
+    Spared,
 }
 
 /// This node's waits for files' locks, and its recalls from the kernel. Each is dated by the round in which it began.

@@ -84,6 +84,9 @@ pub(crate) trait Files {
     /// Frees some of the trash for a call that has been refused `blocks`. False if it has nothing to give. Not for rounds.
     fn give_up_trash(&self, blocks: Option<u64>) -> LocalBoxFuture<'_, Result<bool>>;
 
+    /// Whether the trash is known to have nothing to give. Not for rounds.
+    fn is_trash_empty(&self) -> LocalBoxFuture<'_, bool>;
+
     /// Tries again to read the quota file. False if this node still has no copy. Not for rounds.
     fn has_read_quotas(&self) -> LocalBoxFuture<'_, bool>;
 

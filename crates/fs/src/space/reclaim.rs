@@ -193,7 +193,7 @@ impl Allocator {
         }
         // A first round may have come only because the groups were busy, and refuses nobody.
         if pool.scarce_until.get() != env::Instant::ZERO {
-            self.sacrifice(super::spared::Sacrifice::All);
+            self.sacrifice_for_space();
         }
         let mut open_orphans = self.sweep_all(Busy::Skip).await.len() as u64;
         if self.orphans.unanswered.give_up_all(|file| !file.is_directory()) {

@@ -2,22 +2,27 @@
 //!
 //! If a fenced node rejoins, its programs still have its files open, some of them without a name. The lock table keeps its
 //! pins, but can lose them with its keepers. So for a while no orphan is freed that the node can have heard of. A full ledger
-//! ends that for the files of which there is no pin, and a full volume for all. A full quota or thin disk ends it for all but those that
+//! or volume ends that for the files of which there is no pin, and as a last resort for all. A full quota or thin disk ends it for all but those that
 //! were seen open.
 //! A file that is freed too soon fails its programs, loudly.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use allmend_cluster::{Member, Standing, View};
-use allmend_env::{Instant, now, reached, spawn};
+use allmend_env::{Instant, now, reached, sleep_until, spawn};
 use allmend_format::ledger::Entry;
 use allmend_format::{Feature, FileId, NodeId, Traits};
 use allmend_locks::{Guard, REJOINING_TIME};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::Allocator;
+use super::groups::Busy;
+use super::{Allocator, Prize};
 use crate::{Lock, Result};
+
+/// How long after a death the calls that starve for space leave a successor to open its files again.
+const REOPENING_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Spared {
@@ -201,6 +206,32 @@ impl Allocator {
         }
         spared.closed_at.borrow_mut().extend(files.into_iter().map(|file| (file, None)));
         true
+    }
+
+    /// For a round that has found too little. A file that a job may have open goes only when the trash has gone, and when its
+    /// successor has had some time. No call is refused meanwhile, unless the trash has something to give.
+    pub(super) fn sacrifice_for_space(&self) {
+        if !self.sacrifice(Sacrifice::Unpinned) || self.ledger.borrow().orphans() == 0 {
+            return;
+        }
+        let allocator = self.strong();
+        self.leave_to_task(self.superblock.root(), Prize::Spared, async move {
+            let is_last_resort = async || {
+                let Ok(files) = allocator.files() else { return false };
+                files.is_trash_empty().await && now() < allocator.pool.scarce_until.get()
+            };
+            if !is_last_resort().await {
+                return;
+            }
+            let last_death = allocator.orphans.spared.deaths.borrow().last().map(|(_, seen)| *seen);
+            sleep_until(last_death.unwrap_or(now()) + REOPENING_TIME).await;
+            if is_last_resort().await && allocator.sacrifice(Sacrifice::All) {
+                allocator.sweep_all(Busy::Skip).await;
+                for file in allocator.lock_waits.awaited(Prize::Orphan) {
+                    allocator.outlast_freeing(file).await;
+                }
+            }
+        });
     }
 
     /// Times each death from when it happens. Runs for as long as the node does.

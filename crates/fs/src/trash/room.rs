@@ -49,6 +49,12 @@ impl Fs {
         Interrupt::default().scope(give).await
     }
 
+    /// Whether the trash has nothing to give just now.
+    pub(crate) async fn finds_trash_empty(&self) -> bool {
+        !self.superblock.features.may_have_trash()
+            || self.look_whether_empty().await.is_ok() && self.trash.found_empty_at.get().is_some()
+    }
+
     /// Whether calls lack space although the trash has nothing to give, so that whatever it took in would have to go at once.
     pub(crate) fn has_no_room_for_trash(&self) -> bool {
         self.is_out_of_space()
@@ -63,7 +69,7 @@ impl Fs {
             self.look_whether_empty().await?;
         }
         let view = self.cluster.view();
-        // Deleted files that are spared for a successor look like used space. A shortage takes those before the trash.
+        // Deleted files that are spared for a successor look like used space, and the trash is not to go for that unasked.
         if self.others_if_calm().is_none() {
             self.trash.spared_until.set(env::now() + SPARED_ARE_SWEPT_WITHIN);
         }

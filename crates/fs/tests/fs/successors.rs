@@ -223,6 +223,30 @@ fn a_writer_gets_their_space_if_there_is_no_other() {
 }
 
 #[test]
+fn but_not_before_a_prompt_successor_has_come() {
+    on_volume(256 * MIB, async |rig| {
+        let (writer, victim) = (rig.mount().await, rig.mount_with(rejoining(false)).await);
+        let file = make(&victim, "scratch", 40 * MIB).await;
+        std::mem::forget(open(&victim, file).await.unwrap());
+        unlink(&writer, "scratch").await;
+        let fill = async |fs: &allmend_fs::Fs| put(fs, fs.root(), "rest", &vec![1; 256 << 20]).await;
+        assert!(matches!(writer.run(fill).await, Err(Error::NoSpace)));
+        let dead = victim.fs().cluster().me();
+        rig.kill(&victim);
+        let write = writer.run(async |fs| put(fs, fs.root(), "more", &noise(2, 20 * MIB)).await);
+        while writer.fs().cluster().view().standing(dead).is_some() {
+            sleep(SECOND / 10).await;
+        }
+        sleep(2 * SECOND).await;
+        let heir = rig.mount_with(rejoining(true)).await;
+        let _handle = open(&heir, file).await.unwrap();
+        heir.run(async |fs| fs.reopened()).await;
+        assert!(matches!(write.await, Err(Error::NoSpace)));
+        heir.run(async move |fs| assert!(contents(fs, file).await == noise(1, 40 * MIB))).await;
+    });
+}
+
+#[test]
 fn they_stay_if_space_is_called_in_and_none_is_lacking() {
     const RECLAIM: allmend_cluster::Channel = allmend_cluster::Channel::Reclaim;
     on_volume(256 * MIB, async |rig| {

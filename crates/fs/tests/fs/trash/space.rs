@@ -167,6 +167,33 @@ fn the_trash_does_not_give_way_to_deleted_files_that_are_spared_for_a_successor(
 }
 
 #[test]
+fn a_writer_takes_the_trash_before_a_file_that_a_successor_may_open_again() {
+    on_volume(256 * MIB, async |rig| {
+        let (writer, doomed) = (rig.mount().await, rig.mount_with(crate::successors::rejoining(false)).await);
+        let top = writer.run(async |fs| show(fs, WEEK).await).await;
+        let hold = doomed.run(async |fs| {
+            let file = put(fs, fs.root(), "scratch", &noise(1, MIB)).await.unwrap();
+            std::mem::forget(fs.open(file).await.unwrap());
+            fs.unlink(fs.root(), b"scratch").await.unwrap();
+            fs.sync().await.unwrap();
+            file
+        });
+        let scratch = hold.await;
+        rig.kill(&doomed);
+        sleep(2 * SWEPT).await;
+        let render = writer.run(async move |fs| {
+            for _ in 0..40 {
+                put(fs, top, "frame", &[1; 8 << 20]).await.unwrap();
+                fs.unlink(top, b"frame").await.unwrap();
+            }
+        });
+        render.await;
+        let heir = rig.mount_with(crate::successors::rejoining(true)).await;
+        heir.run(async move |fs| assert!(contents(fs, scratch).await == noise(1, MIB))).await;
+    });
+}
+
+#[test]
 fn directories_in_the_trash_give_up_their_quotas_when_no_number_is_left() {
     in_show(async |fs, top| {
         let last = allmend_format::quota::QuotaId::all().count() + 10;
