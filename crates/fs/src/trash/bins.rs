@@ -99,12 +99,13 @@ impl Fs {
 
     /// The oldest record of each tree that has any in `bin`.
     pub(super) async fn first_records(&self, bin: FileId) -> Result<Partial<Vec<Record>>> {
-        let (mut firsts, mut from) = (Partial::<Vec<_>>::default(), 0);
+        let (mut firsts, mut from, pace) = (Partial::<Vec<_>>::default(), 0, allmend_env::Pace::default());
         while let Some(first) =
             firsts.unless_damaged(self.records(bin, from..=*CONTENT.end(), 1).await)?.pop()
         {
             from = Stamp::last_key_beside(first.key) + 1;
             firsts.found.push(first);
+            pace.step().await;
         }
         Ok(firsts)
     }

@@ -25,6 +25,10 @@ use crate::{Fs, Result};
 const PATIENCE: Duration = Duration::from_millis(500);
 const ANSWER_LASTS: Duration = Duration::from_secs(10);
 
+/// To find a bin's oldest record takes a look at each of its trees. If they are more than a few, that is not done for each filing.
+const FEW_TREES: usize = 16;
+const CATCH_UP_EVERY: Duration = Duration::from_secs(1);
+
 /// A time of day, and when it was read.
 type Reading = (SystemTime, Instant);
 
@@ -35,6 +39,8 @@ pub(super) struct Clocks {
     others: RefCell<FxHashMap<Slot, Answer>>,
     /// What each bin has stored, and when this node first saw that.
     bins: RefCell<FxHashMap<FileId, (BinClock, Instant)>>,
+    /// The bin of many trees whose clock has last caught up, and when.
+    caught_up: Cell<Option<(FileId, Instant)>>,
 }
 
 #[derive(Clone, Copy)]
@@ -69,18 +75,30 @@ impl Clocks {
         stored.later_by(seen.elapsed())
     }
 
-    /// Stores what the clock of `bin` shows, and returns the stamp for a record that is `filed` at that time of day.
-    /// An empty bin's is set to the time of day.
-    pub async fn wind(&self, bin: &mut Edit<'_>, filed: Stamp) -> Result<Stamp> {
-        let (mut firsts, mut from) = (Vec::new(), 0);
+    /// The same, once it has made up for what it lags. A clock that does so late only keeps the records for longer.
+    async fn caught_up(&self, bin: &mut Edit<'_>) -> Result<BinClock> {
+        let is_recent = |(last, at): (FileId, Instant)| last == bin.file() && at.elapsed() < CATCH_UP_EVERY;
+        let (may_wait, mut firsts, mut from) = (self.caught_up.get().is_some_and(is_recent), Vec::new(), 0);
         while let Some(key) = bin.tree.first(from..=*CONTENT.end()).await? {
+            if may_wait && bin.fields().bin_clock().is_some() {
+                return Ok(self.of_bin(bin.file(), bin.fields()));
+            }
             firsts.push(Stamp::in_key(key));
             from = Stamp::last_key_beside(key) + 1;
         }
-        let mut clock = match firsts.into_iter().min() {
+        if firsts.len() > FEW_TREES {
+            self.caught_up.set(Some((bin.file(), env::now())));
+        }
+        Ok(match firsts.into_iter().min() {
             Some(oldest) => self.of_bin(bin.file(), bin.fields()).caught_up(oldest),
             None => BinClock::at(Stamp::at(now())),
-        };
+        })
+    }
+
+    /// Stores what the clock of `bin` shows, and returns the stamp for a record that is `filed` at that time of day.
+    /// An empty bin's is set to the time of day.
+    pub async fn wind(&self, bin: &mut Edit<'_>, filed: Stamp) -> Result<Stamp> {
+        let mut clock = self.caught_up(bin).await?;
         let stamp = clock.stamp(filed);
         // The others must see that it has been stored.
         if bin.fields().bin_clock() == Some(clock) {

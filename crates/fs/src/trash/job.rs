@@ -4,9 +4,10 @@
 //! one below it, and to read the file. For what has been removed, its last permissions count.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
+use allmend_env::Pace;
 use allmend_format::FileId;
 use allmend_format::inode::{FileKind, Flag, Inode, PERMISSION_BITS, Time};
 use allmend_format::trash::Record;
@@ -14,14 +15,14 @@ use allmend_locks::Mode;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
+use super::pending::{Entries, Name, Path, Pending};
 use super::restore::Destination;
-use super::search::{Finds, Search, Versions};
+use super::search::{Finds, Search};
 use crate::admin::unless_deleted;
 use crate::names::check_name;
 use crate::{Caller, Error, Fs, Permissions, READ, Result};
 
-/// How many names a step deals with, and how many of them side by side.
-const STEP_NAMES: usize = 256;
+/// How many names a step deals with side by side.
 const WIDTH: usize = 32;
 
 /// What to do with the trash at a path and below it.
@@ -120,20 +121,11 @@ pub struct TrashJob {
     query: TrashQuery,
     /// `None` before the first step.
     finds: Option<Finds>,
-    /// The next one is last.
-    pending: Vec<Name>,
+    pending: Pending<Destination>,
     /// The files that it has brought back from having no name, and that have more records.
     revived: RefCell<BTreeSet<FileId>>,
     /// What has ended it. It is told after the events that came before.
     failure: Option<Error>,
-}
-
-/// A path that is still to be dealt with.
-pub(super) struct Name {
-    pub path: Vec<u8>,
-    pub versions: Versions,
-    /// Where it is to be restored, and as what. `None` in a listing.
-    pub place: Option<(Destination, Vec<u8>)>,
 }
 
 /// What has come of a [`Name`].
@@ -177,7 +169,7 @@ impl TrashJob {
             writable: start,
             query,
             finds: None,
-            pending: Vec::new(),
+            pending: Pending::default(),
             revived: RefCell::default(),
             failure: None,
         })
@@ -220,6 +212,13 @@ impl TrashJob {
         self.finds.is_some() && self.pending.is_empty() && self.failure.is_none()
     }
 
+    /// Ends it. To drop a job with millions of records would hold up the node.
+    #[allmend_env::boxed]
+    pub async fn abandon(self) {
+        self.pending.abandon().await;
+        self.finds.unwrap_or_default().abandon().await;
+    }
+
     /// Takes all its steps.
     #[allmend_env::boxed]
     pub async fn finish(mut self, fs: &Fs, caller: &dyn Caller) -> Result<Vec<TrashEvent>> {
@@ -236,7 +235,7 @@ impl Step<'_> {
         self,
         start: FileId,
         finds: &mut Finds,
-        pending: &mut Vec<Name>,
+        pending: &mut Pending<Destination>,
         events: &mut Vec<TrashEvent>,
     ) -> Result<()> {
         let Self { fs, caller, query, .. } = self;
@@ -248,13 +247,14 @@ impl Step<'_> {
             return Ok(());
         }
         events.extend(finds.met_damage.then(|| TrashEvent::Left(Vec::new(), Obstacle::Damaged)));
-        let name = Name::new(Vec::new(), versions, None);
+        versions.removed.sort_by_key(|record| std::cmp::Reverse((record.removal.time, record.key)));
+        let name = Name { path: Path::default(), versions, place: None };
         if query.action == TrashAction::List {
-            pending.push(name);
+            pending.begin_with(Some(name));
             return Ok(());
         }
         match self.make_way(start, name, finds, events).await {
-            Ok(name) => pending.extend(name),
+            Ok(name) => pending.begin_with(name),
             Err(error) => events.push(TrashEvent::Left(Vec::new(), Obstacle::behind(error)?)),
         }
         Ok(())
@@ -263,11 +263,11 @@ impl Step<'_> {
     async fn go_on(
         self,
         finds: &mut Finds,
-        pending: &mut Vec<Name>,
+        pending: &mut Pending<Destination>,
         events: &mut Vec<TrashEvent>,
     ) -> Result<()> {
-        let names = pending.split_off(pending.len().saturating_sub(STEP_NAMES));
-        let visit = async |name: &Name| match self.query.action {
+        let names = pending.next_step(self.query.action == TrashAction::List).await;
+        let visit = async |name: &Name<Destination>| match self.query.action {
             TrashAction::List => self.list(name).await,
             _ => self.restore(name).await,
         };
@@ -278,7 +278,7 @@ impl Step<'_> {
             let followed = async { self.follow(&above.path, visit?, &mut search, pending, events).await };
             match followed.await.map_err(Obstacle::behind) {
                 Ok(()) => {}
-                Err(Ok(obstacle)) => events.push(TrashEvent::Left(above.path.clone(), obstacle)),
+                Err(Ok(obstacle)) => events.push(TrashEvent::Left(above.path.to_vec(), obstacle)),
                 Err(Err(error)) => outcome = outcome.and(Err(error)),
             }
         }
@@ -288,16 +288,19 @@ impl Step<'_> {
     /// Tells of the `visit` to `path`, and queues the names below that.
     async fn follow(
         self,
-        path: &[u8],
+        path: &Path,
         visit: Visit,
         search: &mut Search<'_>,
-        pending: &mut Vec<Name>,
+        pending: &mut Pending<Destination>,
         events: &mut Vec<TrashEvent>,
     ) -> Result<()> {
         events.extend(visit.events);
         let barred = visit.barred.into_iter().filter(|(dir, _)| search.finds.has_entries(*dir));
-        let (mut obstacles, mut entries) = (BTreeSet::from_iter(barred.map(|(_, why)| why)), BTreeMap::new());
+        let (mut obstacles, mut entries) =
+            (BTreeSet::from_iter(barred.map(|(_, why)| why)), Entries::default());
+        let pace = Pace::default();
         for dir in visit.sources {
+            pace.step().await;
             // What others have removed from a directory that has stood all along is no part of his loss.
             if search.add_entries(dir, &mut entries).await?
                 && self.query.action != TrashAction::List
@@ -311,19 +314,15 @@ impl Step<'_> {
             }
         }
         events.extend(obstacles.into_iter().map(|obstacle| TrashEvent::Left(path.to_vec(), obstacle)));
-        for (name, versions) in entries {
-            pending.push(Name::new(
-                [path, b"/", &name].concat(),
-                versions,
-                visit.destination.map(|it| (it, name)),
-            ));
-        }
+        pending.push(path, entries, visit.destination);
         Ok(())
     }
 
-    async fn list(self, name: &Name) -> Result<Visit> {
+    async fn list(self, name: &Name<Destination>) -> Result<Visit> {
+        let pace = Pace::default();
         let mut visit = Visit { sources: Vec::from_iter(name.versions.live), ..Visit::default() };
         for record @ Record { removal, .. } in &name.versions.removed {
+            pace.step().await;
             visit.sources.extend(removal.file.is_directory().then_some(removal.file));
             if self.query.covers(removal.time)
                 && let Some((fields, permissions)) = self.look_at(record, Mode::Shared).await?
@@ -331,7 +330,7 @@ impl Step<'_> {
                 && !self.has_lived_on(record, &fields, &permissions)
             {
                 visit.events.push(TrashEvent::Listed(TrashItem {
-                    path: name.path.clone(),
+                    path: name.path.to_vec(),
                     file: removal.file,
                     kind: fields.kind(),
                     size: fields.size.get(),
@@ -377,14 +376,6 @@ impl Obstacle {
             _ if error.is_damage() => Ok(Self::Damaged),
             _ => Err(error),
         }
-    }
-}
-
-impl Name {
-    /// Puts the latest of the `versions` first.
-    fn new(path: Vec<u8>, mut versions: Versions, place: Option<(Destination, Vec<u8>)>) -> Self {
-        versions.removed.sort_by_key(|record| std::cmp::Reverse((record.removal.time, record.key)));
-        Self { path, versions, place }
     }
 }
 

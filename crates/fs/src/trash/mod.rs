@@ -26,6 +26,7 @@ mod keeping;
 mod latest;
 mod note;
 mod openings;
+mod pending;
 mod restore;
 mod room;
 mod search;

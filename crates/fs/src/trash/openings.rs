@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
+use allmend_env::Pace;
 use allmend_format::FileId;
 use allmend_format::inode::Time;
 use allmend_format::trash::Record;
@@ -59,6 +60,7 @@ impl Search<'_> {
         }
         let (mut shown, mut way) = (Vec::new(), None);
         for record in records {
+            self.finds.pace.step().await;
             let removal = &record.removal;
             if removal.remover != uid {
                 let (_, opened) = match way {
@@ -85,9 +87,11 @@ impl Fs {
     /// nothing to him: up to then, the way by which he had come counts.
     pub(super) async fn last_opening(&self, mut dir: FileId, uid: u32) -> Result<SystemTime> {
         let (mut last, mut moved, mut passed) = (SystemTime::UNIX_EPOCH, Time::default(), BTreeSet::new());
+        let pace = Pace::default();
         while passed.insert(dir)
             && let Some(fields) = self.last_attributes(dir).await?
         {
+            pace.step().await;
             if fields.opened > moved {
                 let ms =
                     fields.revival().filter(|it| it.restorer == uid).map_or(0, |it| it.unopened_ms.get());

@@ -8,12 +8,14 @@
 
 use std::cell::Cell;
 
+use allmend_env::Pace;
 use allmend_format::FileId;
 use allmend_format::inode::{FileFlags, FileKind, Inode, Time};
 use allmend_format::trash::{Record, Revival, Stamp};
 use allmend_locks::Mode;
 
-use super::job::{Name, Obstacle, Step, TrashAction, TrashEvent, Visit, system_time};
+use super::job::{Obstacle, Step, TrashAction, TrashEvent, Visit, system_time};
+use super::pending::Name;
 use super::search::Finds;
 use crate::admin::unless_deleted;
 use crate::inode::Exclusive;
@@ -51,10 +53,10 @@ impl Step<'_> {
     pub async fn make_way(
         self,
         start: FileId,
-        mut name: Name,
+        mut name: Name<Destination>,
         finds: &Finds,
         events: &mut Vec<TrashEvent>,
-    ) -> Result<Option<Name>> {
+    ) -> Result<Option<Name<Destination>>> {
         let latest = self.latest(&name.versions.removed).await?;
         let (path, mut way) = match &self.query.action {
             TrashAction::RestoreTo(path) => (path, Vec::new()),
@@ -140,11 +142,11 @@ impl Step<'_> {
     }
 
     /// Puts back the latest version of `name`, if that is vacant.
-    pub async fn restore(self, Name { path, versions, place }: &Name) -> Result<Visit> {
+    pub async fn restore(self, Name { path, versions, place }: &Name<Destination>) -> Result<Visit> {
         let Some((at, name)) = place else {
             return self.merge(Destination::existing(versions.live.ok_or(Error::Stale)?), &[]).await;
         };
-        let left = |obstacle| Some(TrashEvent::Left(path.clone(), obstacle));
+        let left = |obstacle| Some(TrashEvent::Left(path.to_vec(), obstacle));
         let latest = self.latest(&versions.removed).await?;
         let (mut occupant, mut restored) = (self.occupant(*at, name).await?, None);
         if let (None, Some((record, true))) = (occupant, latest) {
@@ -172,7 +174,7 @@ impl Step<'_> {
         let event = match (occupant, latest) {
             (_, None) => None,
             (_, Some((record, _))) if restored.is_some() => {
-                Some(TrashEvent::Restored(path.clone(), record.removal.kind))
+                Some(TrashEvent::Restored(path.to_vec(), record.removal.kind))
             }
             (_, Some((record, _))) if dir.is_some() && record.removal.file.is_directory() => None,
             (Some(file), _) if !path.is_empty() && self.is_later_save(file).await? => {
@@ -203,7 +205,9 @@ impl Step<'_> {
     /// Goes on in a directory that exists. It also gets the entries of the `removed` ones that have had its name.
     async fn merge(self, into: Destination, removed: &[FileId]) -> Result<Visit> {
         let mut visit = Visit { sources: vec![into.dir], destination: Some(into), ..Visit::default() };
+        let pace = Pace::default();
         for &dir in removed {
+            pace.step().await;
             match self.is_usurped(Some(dir), into.dir).await? {
                 true => visit.barred.push((dir, Obstacle::Usurped)),
                 false => visit.sources.push(dir),
@@ -241,7 +245,9 @@ impl Step<'_> {
 
     /// The first of `records` that is still of use, and whether the caller could have read its file.
     async fn latest(self, records: &[Record]) -> Result<Option<(&Record, bool)>> {
+        let pace = Pace::default();
         for record in records {
+            pace.step().await;
             if let Some((_, permissions)) = self.look_at(record, Mode::Exclusive).await? {
                 return Ok(Some((record, permissions.check(self.caller, READ).is_ok())));
             }

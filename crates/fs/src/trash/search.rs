@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use allmend_env::Pace;
 use allmend_format::FileId;
 use allmend_format::inode::Inode;
 use allmend_format::item::NAME_BYTES_MAX;
@@ -15,7 +16,8 @@ use allmend_locks::Mode;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 
-use super::share::Share;
+use super::pending::{Entries, Versions};
+use super::share::{DIRECTORY_BYTES, Share, bytes_of};
 use crate::admin::unless_deleted;
 use crate::silent::restart_if_void;
 use crate::{
@@ -31,14 +33,6 @@ const BINS_AT_ONCE: usize = 128;
 
 /// For so many removed directories the records tell where they were. Further ones are looked at if the need arises.
 const PLACES_MAX: usize = 500_000;
-
-/// All that has had one path.
-#[derive(Default)]
-pub(super) struct Versions {
-    /// The directory that has it now, if there may be records below.
-    pub live: Option<FileId>,
-    pub removed: Vec<Record>,
-}
 
 /// Where a directory is.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -58,6 +52,8 @@ pub(super) struct Finds {
     pub trees: BTreeMap<QuotaId, FileId>,
     /// Those that may lie on the path.
     pub removed_dirs: BTreeMap<FileId, Record>,
+    /// The same, by the directory that they were in.
+    removed_from: BTreeMap<(FileId, Vec<u8>), BTreeSet<FileId>>,
     whereabouts: BTreeMap<FileId, Whereabouts>,
     is_below: BTreeMap<FileId, bool>,
     /// By directory: its records, and its subdirectories that lead to more.
@@ -65,6 +61,7 @@ pub(super) struct Finds {
     live_dirs: BTreeMap<FileId, BTreeSet<FileId>>,
     /// Whether something could not be read, so that records may be missing.
     pub met_damage: bool,
+    pub pace: Pace,
     _share: Option<Share>,
 }
 
@@ -72,6 +69,13 @@ impl Finds {
     /// Whether anything has been found in `dir` or below it, and is still to be told.
     pub fn has_entries(&self, dir: FileId) -> bool {
         self.records.contains_key(&dir) || self.live_dirs.contains_key(&dir)
+    }
+
+    /// Drops them, a little at a time.
+    pub async fn abandon(self) {
+        for _ in self.records.into_values().flatten() {
+            self.pace.step().await;
+        }
     }
 
     /// Damage must not keep the rest of the trash from being used.
@@ -82,9 +86,13 @@ impl Finds {
     }
 
     /// Drops the directories outside the period of `query` that lead to nothing within it, here and among the `first`.
-    fn keep_to_period(&mut self, query: &TrashQuery, first: &mut Vec<Record>) {
+    async fn keep_to_period(&mut self, query: &TrashQuery, first: &mut Vec<Record>) {
+        if query.since.or(query.before).is_none() {
+            return;
+        }
         let mut leading = BTreeSet::new();
         for record in self.records.values().flatten().filter(|it| query.covers(it.removal.time)) {
+            self.pace.step().await;
             let mut dir = record.removal.dir;
             while leading.insert(dir)
                 && let Some(Whereabouts::In(parent) | Whereabouts::RemovedFrom(parent)) =
@@ -94,7 +102,12 @@ impl Finds {
             }
         }
         for records in self.records.values_mut().chain([first]) {
-            records.retain(|it| query.covers(it.removal.time) || leading.contains(&it.removal.file));
+            for record in std::mem::take(records) {
+                self.pace.step().await;
+                if query.covers(record.removal.time) || leading.contains(&record.removal.file) {
+                    records.push(record);
+                }
+            }
         }
         self.records.retain(|_, records| !records.is_empty());
     }
@@ -138,19 +151,21 @@ impl Search<'_> {
             }
             page.retain(|it| path.contains(&it.removal.name) || path.contains(&stray_name(&it.removal)));
             for record in search.with_paths(page).await? {
-                share.add(1)?;
-                search.finds.removed_dirs.insert(record.removal.file, record);
+                share.add(bytes_of(&record) + DIRECTORY_BYTES)?;
+                let Removal { file, dir, name, .. } = &record.removal;
+                search.finds.removed_from.entry((*dir, name.clone())).or_default().insert(*file);
+                search.finds.removed_dirs.insert(*file, record);
             }
             Ok(())
         };
         self.read_bins(remember).await?;
 
-        let (mut holders, mut ends) = (Vec::new(), vec![start]);
+        let (mut holders, mut ends) = (BTreeSet::new(), vec![start]);
         for name in path {
             holders.clear();
             for dir in std::mem::take(&mut ends) {
                 if self.may(dir, EXECUTE).await? {
-                    holders.push(dir);
+                    holders.insert(dir);
                     ends.extend(self.directories_called(dir, name).await?);
                 }
             }
@@ -163,29 +178,26 @@ impl Search<'_> {
             for record in search.with_paths(page).await? {
                 let dir = record.removal.dir;
                 if holders.contains(&dir) && path.last() == Some(&record.removal.name) {
-                    share.add(1)?;
+                    share.add(bytes_of(&record))?;
                     versions.removed.push(record);
                 } else if search.lies_below(dir, record.removal.tree).await? {
-                    share.add(1)?;
-                    search.finds.records.entry(dir).or_default().push(record);
+                    let records = search.finds.records.entry(dir).or_insert_with(|| Vec::with_capacity(1));
+                    share.add(bytes_of(&record) + if records.is_empty() { DIRECTORY_BYTES } else { 0 })?;
+                    records.push(record);
                 }
             }
             Ok(())
         };
         self.read_bins(sort).await?;
-        self.finds.keep_to_period(query, &mut versions.removed);
-        (self.finds.whereabouts, self.finds.is_below) = Default::default();
+        self.finds.keep_to_period(query, &mut versions.removed).await;
+        (self.finds.whereabouts, self.finds.is_below, self.finds.removed_from) = Default::default();
         self.finds._share = Some(share);
         Ok(Versions { live, removed: self.without_secrets(versions.removed).await? })
     }
 
     /// Adds to `entries` what has been found in `dir`, as far as the caller could have listed it. Each is told once.
     /// Returns whether any is kept from him.
-    pub async fn add_entries(
-        &mut self,
-        dir: FileId,
-        entries: &mut BTreeMap<Vec<u8>, Versions>,
-    ) -> Result<bool> {
+    pub async fn add_entries(&mut self, dir: FileId, entries: &mut Entries) -> Result<bool> {
         if !self.finds.has_entries(dir) {
             return Ok(false);
         }
@@ -197,12 +209,13 @@ impl Search<'_> {
         let (count, shown) = (records.len(), self.without_secrets(records).await?);
         let withholds = shown.len() < count;
         for record in shown {
-            entries.entry(record.removal.name.clone()).or_default().removed.push(record);
+            self.finds.pace.step().await;
+            entries.add(record);
         }
         if !live.is_empty() {
             let take = |listed: Listed<'_>| {
                 if !matches!(listed.name, b"." | b"..") && live.remove(&listed.file) {
-                    entries.entry(listed.name.to_vec()).or_default().live = Some(listed.file);
+                    entries.live.insert(listed.name.to_vec(), listed.file);
                 }
                 !live.is_empty()
             };
@@ -301,8 +314,7 @@ impl Search<'_> {
     async fn directories_called(&mut self, dir: FileId, name: &[u8]) -> Result<Vec<FileId>> {
         interrupt::between_steps().await?;
         let live = unless_deleted(self.fs.resolve(dir, name).await)?.and_then(|(file, _)| file);
-        let removed = self.finds.removed_dirs.values().map(|record| &record.removal);
-        let removed = removed.filter(|it| it.dir == dir && it.name == name).map(|it| it.file);
+        let removed = self.finds.removed_from.get(&(dir, name.to_vec())).into_iter().flatten().copied();
         Ok(removed.chain(live.filter(|file| file.is_directory())).collect())
     }
 
@@ -339,6 +351,7 @@ impl Search<'_> {
     }
 
     async fn locate(&mut self, dir: FileId) -> Result<Whereabouts> {
+        self.finds.pace.step().await;
         if let Some(known) = self.finds.whereabouts.get(&dir) {
             return Ok(*known);
         }

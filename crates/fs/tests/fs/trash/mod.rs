@@ -8,6 +8,7 @@ mod omissions;
 mod restoring;
 mod rights;
 mod settings;
+mod sizes;
 mod space;
 mod strangers;
 

@@ -4,10 +4,10 @@
 //! those the kernel locks no directory, and a command that is killed makes no more of them.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use allmend_env::{Instant, now, sleep, spawn};
+use allmend_env::{Instant, Pace, now, sleep, spawn};
 use allmend_fs::{FileId, TrashJob};
 use rustix::io::Errno;
 
@@ -33,8 +33,14 @@ pub struct TrashJobs {
 struct Waiting {
     job: TrashJob,
     /// The events that have not been read yet.
-    unread: Vec<u8>,
+    unread: VecDeque<u8>,
     since: Instant,
+}
+
+impl Waiting {
+    fn abandon(self) {
+        spawn(self.job.abandon());
+    }
 }
 
 /// The number of the job that the attribute `name` stands for, if it stands for one.
@@ -74,10 +80,10 @@ impl Adapter {
         if own.clone().count() >= JOBS_PER_USER_MAX
             && let Some((&idlest, _)) = own.min_by_key(|(_, waiting)| waiting.since)
         {
-            jobs.remove(&idlest);
+            jobs.remove(&idlest).map(Waiting::abandon);
         }
         drop(jobs);
-        self.park_trash_job((uid, number), job, Vec::new());
+        self.park_trash_job((uid, number), job, VecDeque::new());
         Ok(())
     }
 
@@ -94,17 +100,28 @@ impl Adapter {
             self.trash_jobs.waiting.borrow_mut().remove(&key).ok_or(Errno::NODATA)?;
         job.start_at(dir);
         if unread.is_empty() {
-            let events = job.step(&self.fs, &self.sender(request)).await.map_err(errno)?;
-            events.iter().for_each(|event| event.encode(&mut unread));
+            let (mut stream, pace) = (Vec::new(), Pace::default());
+            let events = match job.step(&self.fs, &self.sender(request)).await {
+                Ok(events) => events,
+                Err(error) => {
+                    spawn(job.abandon());
+                    return Err(errno(error));
+                }
+            };
+            for event in events {
+                pace.step().await;
+                event.encode(&mut stream);
+            }
+            unread = stream.into();
         }
-        let rest = unread.split_off(unread.len().min(room as usize));
-        if !job.has_ended() || !rest.is_empty() {
-            self.park_trash_job(key, job, rest);
+        let piece = unread.drain(..unread.len().min(room as usize)).collect();
+        if !job.has_ended() || !unread.is_empty() {
+            self.park_trash_job(key, job, unread);
         }
-        Ok(unread)
+        Ok(piece)
     }
 
-    fn park_trash_job(&self, key: (u32, u64), job: TrashJob, unread: Vec<u8>) {
+    fn park_trash_job(&self, key: (u32, u64), job: TrashJob, unread: VecDeque<u8>) {
         self.trash_jobs.waiting.borrow_mut().insert(key, Waiting { job, unread, since: now() });
         if self.trash_jobs.are_watched.replace(true) {
             return;
@@ -115,7 +132,7 @@ impl Adapter {
                 sleep(IDLE_MAX / 4).await;
                 let Some(adapter) = adapter.upgrade() else { return };
                 let mut jobs = adapter.trash_jobs.waiting.borrow_mut();
-                jobs.retain(|_, waiting| waiting.since.elapsed() < IDLE_MAX);
+                jobs.extract_if(.., |_, it| it.since.elapsed() >= IDLE_MAX).for_each(|(_, it)| it.abandon());
                 if jobs.is_empty() {
                     return adapter.trash_jobs.are_watched.set(false);
                 }
