@@ -214,6 +214,10 @@ impl Fs {
             env::spawn(self.allocator().sweep_orphans()),
             env::spawn(self.allocator().adopt_ledgers()),
             env::spawn(self.clone().write_back_old()),
+            env::spawn({
+                let fs = self.clone();
+                async move { fs.evict_overflow().await }
+            }),
             env::spawn(self.clone().follow_unfinished_features()),
             env::spawn(self.clone().tend_quotas()),
             env::spawn(self.clone().file_notes()),

@@ -50,14 +50,12 @@ impl Inquiry for ListXattrs {
 
     async fn answer(&self, fs: &Fs, file: &Shared) -> Result<Self::Answer> {
         let (mut names, mut bytes) = (Vec::new(), 0);
-        let collect = |key: u64, name: &[u8]| {
-            if key.is_multiple_of(XATTR_PLACE_KEYS) {
-                bytes += name.len() + 1;
-                names.push(name.to_vec());
-            }
+        let collect = |_, name: &[u8]| {
+            bytes += name.len() + 1;
+            names.push(name.to_vec());
             Ok(if bytes > LIST_BYTES_MAX { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         };
-        match Tree::of(fs, file).scan(XATTRS, collect).await? {
+        match Tree::of(fs, file).scan_every(XATTR_PLACE_KEYS, XATTRS, collect).await? {
             Some(()) => Err(Error::TooManyAttributes),
             None => Ok(names),
         }
@@ -235,10 +233,10 @@ impl Tree<'_> {
     async fn xattr_places(&self, keys: RangeInclusive<u64>) -> Result<Vec<(u64, Vec<u8>)>> {
         let mut places = Vec::new();
         let collect = |key: u64, value: &[u8]| {
-            places.extend(key.is_multiple_of(XATTR_PLACE_KEYS).then(|| (key, value.to_vec())));
+            places.push((key, value.to_vec()));
             Ok(ControlFlow::<()>::Continue(()))
         };
-        self.scan(keys, collect).await?;
+        self.scan_every(XATTR_PLACE_KEYS, keys, collect).await?;
         Ok(places)
     }
 }

@@ -19,6 +19,8 @@ pub(crate) struct Buffered {
     pub(super) stride_blocks: u64,
     pub blocks: Cell<u64>,
     pub new_blocks: Cell<u64>,
+    /// What the buffers that are being written back had.
+    leaving_blocks: Cell<u64>,
     /// When each buffer was started, oldest first. Most are written back by a `close` before they grow old.
     pub(super) started: RefCell<VecDeque<(Instant, FileId)>>,
     /// The buffers that have grown old, and whose write-back has not ended yet.
@@ -31,6 +33,23 @@ pub(crate) struct Buffered {
 impl Buffered {
     pub fn new(stride_bytes: usize) -> Self {
         Self { stride_blocks: (stride_bytes as u64).div_ceil(BLOCK).max(1), ..Self::default() }
+    }
+
+    /// How many blocks of memory are held by writes that have not landed.
+    pub(super) fn unlanded_blocks(&self) -> u64 {
+        self.blocks.get() + self.leaving_blocks.get()
+    }
+
+    /// Counts a `buffer` that has been taken off its file among those, for as long as the result lives.
+    pub(super) fn count_leaving(&self, buffer: &Buffer) -> impl Drop + use<'_> {
+        struct Leaving<'a>(&'a Cell<u64>, u64);
+        impl Drop for Leaving<'_> {
+            fn drop(&mut self) {
+                self.0.update(|sum| sum - self.1);
+            }
+        }
+        self.leaving_blocks.update(|sum| sum + buffer.blocks_in_memory());
+        Leaving(&self.leaving_blocks, buffer.blocks_in_memory())
     }
 }
 

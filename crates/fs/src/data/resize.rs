@@ -11,12 +11,17 @@ use bytes::Bytes;
 
 use super::{BLOCK, blocks_of};
 use crate::inode::txn::Edit;
+use crate::inode::txn::size::EXTENTS_MAX;
 use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
 use crate::{Allocate, Caller, Error, Fs, Growth, Handle, Renamed, Result, Root, intent, interrupt};
 
 /// The most that one step of a preallocation asks for, so that a pool need not hold all of it.
 const STEP_BLOCKS: u64 = 32 * 1024;
+
+/// How many blocks are gathered at a time where there are no runs. If each is a piece, they still serve four steps, and the
+/// pool keeps them until then.
+const CRUMB_BLOCKS: u64 = 4 * EXTENTS_MAX as u64;
 
 impl Fs {
     /// Sets space aside for `length` bytes at `offset`, zeroes them or makes a hole of them. The contents and the
@@ -164,7 +169,11 @@ impl Fs {
         // and cannot be given back while it is reserved.
         let blocks = (hole_end - index).min(STEP_BLOCKS).min(self.ledger.borrow().capacity() as u64 / 8);
         edit.charge(Amount::of_blocks(blocks))?;
-        space.ensure(blocks)?;
+        let most = blocks.min(self.pool.spare_in_runs().max(CRUMB_BLOCKS));
+        let blocks = match [most, most.min(EXTENTS_MAX as u64)].into_iter().find(|it| space.try_ensure(*it)) {
+            Some(blocks) => blocks,
+            None => space.ensure(most).map(|()| most)?,
+        };
         // The step uses every piece that was gathered. If it used only the first, each step would have to
         // gather again, and would advance by just one piece.
         let (step_end, mut goal) = (index + blocks, edit.tree.goal_for(index).await?);

@@ -25,7 +25,7 @@ use crate::{Caller, Error, Fs, Growth, Handle, Result, Root, WriteAt, interrupt}
 const FILE_BLOCKS_MAX: u64 = 1024;
 /// Or this much in all. That lets a stream's commands drain, which costs it the time of one.
 const STREAM_BLOCKS_MAX: u64 = 8 * 1024;
-/// A writer also does so once all files together have buffered this much.
+/// A writer also does so once all files together have this much that has not landed.
 const NODE_BLOCKS_MAX: u64 = 16 * 1024;
 
 /// How many one-block mappings it takes, at the least, to split a leaf that has just been split.
@@ -122,7 +122,7 @@ impl Fs {
                 locked.buffer.borrow().as_ref().map_or((0, 0), |it| (it.blocks, it.sent_blocks));
             if blocks - sent >= FILE_BLOCKS_MAX
                 || blocks >= STREAM_BLOCKS_MAX
-                || self.buffered.blocks.get() >= NODE_BLOCKS_MAX
+                || self.buffered.unlanded_blocks() >= NODE_BLOCKS_MAX
             {
                 Box::pin(self.write_back(&locked)).await?;
             }

@@ -6,6 +6,7 @@
 //! at once. This is S3-FIFO.
 
 use std::cell::{Cell, RefCell, RefMut};
+use std::collections::BTreeMap;
 use std::ops::{Deref, Range};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -45,6 +46,9 @@ const GHOST_BYTES_MAX: u64 = 256 << 10;
 /// How many runs one eviction may spare. If all had been read again, it would otherwise hold up the node for tens of milliseconds.
 const SPARED_MAX: u32 = 1024;
 
+/// How many runs are given up in one turn. A user decides how many have to go, so a task sees to the rest.
+const REMOVED_MAX: usize = 1024;
+
 /// The runs that have arrived, by id, oldest first, each with its file and its offset.
 #[derive(Default)]
 struct Queue {
@@ -58,6 +62,10 @@ pub(crate) struct ByteCache {
     pub total_bytes: u64,
     newcomers: RefCell<Queue>,
     regulars: RefCell<Queue>,
+    /// The runs of files that have dropped very many at once. Nobody can read them, but they are still in the queues.
+    discarded: RefCell<Vec<BTreeMap<u64, Run>>>,
+    /// Signalled when more has to go than one turn gives up.
+    overflowed: Notify,
     /// The newcomers that have left lately, by their contents' id and their offset, oldest first.
     ghosts: RefCell<LinkedHashSet<(u64, u64), FxBuildHasher>>,
     /// What is on its way from the disk, wanted still or not.
@@ -111,6 +119,8 @@ impl ByteCache {
             total_bytes: total_bytes as u64,
             newcomers: RefCell::default(),
             regulars: RefCell::default(),
+            discarded: RefCell::default(),
+            overflowed: Notify::new(),
             ghosts: RefCell::default(),
             awaited_bytes: Cell::new(0),
             last_id: Cell::new(0),
@@ -145,9 +155,7 @@ impl ByteCache {
 
     fn remove(&self, state: &mut State, start: u64) {
         if let Some(run) = state.runs.remove(&start) {
-            _ = self.newcomers.borrow_mut().remove(start, &run)
-                || self.regulars.borrow_mut().remove(start, &run);
-            self.count_turnover(run.end - start);
+            self.dequeue(start, &run);
         }
         if state.runs.is_empty() {
             // An empty map keeps its last node.
@@ -155,9 +163,28 @@ impl ByteCache {
         }
     }
 
+    fn dequeue(&self, start: u64, run: &Run) {
+        _ = self.newcomers.borrow_mut().remove(start, run) || self.regulars.borrow_mut().remove(start, run);
+        self.count_turnover(run.end - start);
+    }
+
+    /// Gives up one of the discarded runs. False if there is none.
+    fn remove_discarded(&self) -> bool {
+        let mut discarded = self.discarded.borrow_mut();
+        let Some((start, run)) = discarded.last_mut().and_then(BTreeMap::pop_first) else { return false };
+        discarded.pop_if(|runs| runs.is_empty());
+        self.dequeue(start, &run);
+        true
+    }
+
     fn shrink_to(&self, room: u64) {
-        let mut spared = 0;
+        let (mut spared, mut steps) = (0, 0..SPARED_MAX as usize + REMOVED_MAX);
         while self.bytes() > room {
+            if steps.next().is_none() {
+                return self.overflowed.notify_one();
+            } else if self.remove_discarded() {
+                continue;
+            }
             // Read-ahead waits among the newcomers, so they get more than the usual tenth.
             let is_new = self.newcomers.borrow().bytes > room / 4 || self.regulars.borrow().bytes == 0;
             let queue = if is_new { &self.newcomers } else { &self.regulars };
@@ -271,6 +298,10 @@ impl Drop for Cached {
     fn drop(&mut self) {
         let mut state = self.contents.lock();
         state.open = None;
+        if state.runs.len() > REMOVED_MAX {
+            self.cache.discarded.borrow_mut().push(std::mem::take(&mut state.runs));
+            self.cache.overflowed.notify_one();
+        }
         while let Some((&start, _)) = state.runs.first_key_value() {
             self.cache.remove(&mut state, start);
         }
@@ -285,6 +316,19 @@ impl Inode {
 }
 
 impl InodeCache {
+    /// Gives up the runs that were too many for one turn. Runs for as long as the node does.
+    pub(crate) async fn evict_overflow(&self) {
+        let cache = &self.byte_cache;
+        loop {
+            cache.overflowed.notified().await;
+            match (0..REMOVED_MAX).all(|_| cache.remove_discarded()) {
+                true => cache.overflowed.notify_one(),
+                false => self.evict_bytes(),
+            }
+            allmend_env::yield_now().await;
+        }
+    }
+
     /// The cached bytes of `inode`, which may be none yet.
     pub(crate) fn contents_of<'a>(&self, inode: &'a Inode) -> RefMut<'a, Cached> {
         let cache = &self.byte_cache;

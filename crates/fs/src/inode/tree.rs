@@ -25,6 +25,9 @@ const MERGED_BYTES: usize = 3000;
 /// How many leaves a long scan reads side by side.
 const READ_AHEAD_NODES: usize = 16;
 
+/// A scan counts as long once it has been through so many leaves.
+const SHORT_SCAN_LEAVES: usize = 3;
+
 /// A tree as one reader or one edit sees it.
 pub(crate) struct Tree<'a> {
     pub cache: &'a InodeCache,
@@ -66,20 +69,36 @@ impl<'a> Tree<'a> {
     pub async fn scan<T>(
         &self,
         keys: RangeInclusive<u64>,
+        visit: impl FnMut(u64, &[u8]) -> Result<ControlFlow<T>, Damage>,
+    ) -> Result<Option<T>> {
+        self.scan_every(1, keys, visit).await
+    }
+
+    /// The same for the keys that are multiples of `stride`. It reads no leaf that can have none.
+    pub async fn scan_every<T>(
+        &self,
+        stride: u64,
+        keys: RangeInclusive<u64>,
         mut visit: impl FnMut(u64, &[u8]) -> Result<ControlFlow<T>, Damage>,
     ) -> Result<Option<T>> {
-        let mut from = Some(*keys.start());
-        while let Some(key) = from.filter(|key| key <= keys.end()) {
+        let (mut from, mut leaves) = (Some(*keys.start()), 0);
+        while let Some(key) = from.and_then(|key| key.checked_next_multiple_of(stride))
+            && key <= *keys.end()
+        {
+            if leaves >= SHORT_SCAN_LEAVES {
+                Box::pin(self.read_leaves(key..=*keys.end(), stride, true)).await?;
+            }
             let path = self.path(key).await?;
             let leaf = path.leaf.node();
             let first = leaf.search(key).unwrap_or_else(|higher| higher);
-            for (key, value) in leaf.items(first).take_while(|(key, _)| key <= keys.end()) {
+            let items = leaf.items(first).take_while(|(key, _)| key <= keys.end());
+            for (key, value) in items.filter(|(key, _)| stride == 1 || key.is_multiple_of(stride)) {
                 let flow = visit(key, value).map_err(|damage| Error::corrupt(path.leaf.addr(), damage))?;
                 if let ControlFlow::Break(answer) = flow {
                     return Ok(Some(answer));
                 }
             }
-            from = path.next_key();
+            (from, leaves) = (path.next_key(), leaves + 1);
         }
         Ok(None)
     }
@@ -96,16 +115,20 @@ impl<'a> Tree<'a> {
 
     /// Brings the leaves from `key` on into the cache, side by side, for a scan that will be long.
     pub async fn read_ahead(&self, key: u64) -> Result<()> {
-        self.read_leaves(key, false).await
+        self.read_leaves(key..=u64::MAX, 1, false).await
     }
 
     /// The same, but only if the leaf of `key` has to be read anyway. So a scan in many steps waits once for each batch.
     pub async fn read_ahead_on_miss(&self, key: u64) -> Result<()> {
-        if self.root.node().level() == 0 { Ok(()) } else { Box::pin(self.read_leaves(key, true)).await }
+        match self.root.node().level() {
+            0 => Ok(()),
+            _ => Box::pin(self.read_leaves(key..=u64::MAX, 1, true)).await,
+        }
     }
 
-    async fn read_leaves(&self, key: u64, only_on_miss: bool) -> Result<()> {
-        let mut branch = self.root.clone();
+    /// Reads the first of the leaves that may have a multiple of `stride` within `keys`.
+    async fn read_leaves(&self, keys: RangeInclusive<u64>, stride: u64, only_on_miss: bool) -> Result<()> {
+        let (key, mut branch) = (*keys.start(), self.root.clone());
         while branch.node().level() > 1 {
             branch = self.child(&branch, branch.node().route(key)).await?;
         }
@@ -116,7 +139,12 @@ impl<'a> Tree<'a> {
                 && self.cache.cached_node(child, branch.owner()).is_none()
         };
         if node.level() == 1 && (!only_on_miss || is_missing(&node.route(key))) {
-            let missing = (node.route(key)..node.len()).take(READ_AHEAD_NODES).filter(is_missing);
+            let next = |index: &usize| {
+                let key = node.items(index + 1).next()?.0.checked_next_multiple_of(stride)?;
+                keys.contains(&key).then(|| node.route(key))
+            };
+            let leaves = std::iter::successors(Some(node.route(key)), next);
+            let missing = leaves.take(READ_AHEAD_NODES).filter(is_missing);
             // A failure is left for the scan to meet, if it gets that far.
             join_all(missing.map(|index| self.child(&branch, index))).await;
         }

@@ -5,7 +5,7 @@
 //! [`InodeCache::commit`] everything happens without a yield: journal, ledger and cache change as one.
 
 mod keeping;
-mod size;
+pub(crate) mod size;
 
 use std::rc::Rc;
 

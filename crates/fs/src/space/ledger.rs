@@ -4,10 +4,12 @@
 //! [`Ledger::drain_changes`] hands the changed pages to that same transaction.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 
 use allmend_format::ledger::{Cell, Entry, PAGE_CELLS, Summary};
 use allmend_format::{Block, BlockAddr, BlockKind, Damage, Extent, FileId, Slot, Superblock};
 use allmend_journal::Change;
+use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
 
 use super::Allocator;
@@ -16,6 +18,8 @@ use crate::{Error, Result};
 
 /// Retired blocks may take one cell in so many. The others are needed for the pool and the orphans.
 const CELLS_PER_RETIRED_BLOCK: usize = 64;
+
+const PAGES_AT_ONCE: usize = 32;
 
 /// What one slot's ledger lists: the extents of its pool, and its orphans.
 #[derive(Clone)]
@@ -64,13 +68,18 @@ impl Ledger {
     /// Reads the ledger of `slot`, whose lock the caller holds.
     pub async fn read(allocator: &Allocator, slot: Slot) -> Result<Self> {
         let mut ledger = Self::unread(&allocator.superblock, slot);
-        for number in 0..allocator.superblock.ledger_pages {
+        let read = async |number| {
             let addr = allocator.superblock.ledger_page(slot, number);
-            let page = allocator.read_block(addr, BlockKind::Ledger, slot.into()).await?;
+            allocator.read_block(addr, BlockKind::Ledger, slot.into()).await
+        };
+        let head = read(0).await?;
+        let last = head.ledger().summary.further_pages.get().min(allocator.superblock.ledger_pages - 1);
+        // A ledger never shrinks, so one large removal leaves it long for good.
+        let further = stream::iter(1..=last).map(read).buffered(PAGES_AT_ONCE);
+        let mut pages = pin!(stream::iter([Ok(head)]).chain(further));
+        while let Some(page) = pages.try_next().await? {
+            let addr = page.addr();
             ledger.index(allocator, page).map_err(|damage| Error::corrupt(addr, damage))?;
-            if ledger.cells.pages[0].ledger().summary.further_pages == number {
-                break;
-            }
         }
         Ok(ledger)
     }

@@ -107,7 +107,7 @@ impl Pool {
     }
 
     /// How many blocks in runs would be left even if every reservation were filled from runs.
-    pub(super) fn spare_in_runs(&self) -> u64 {
+    pub fn spare_in_runs(&self) -> u64 {
         self.available.borrow().blocks_in_runs().saturating_sub(self.reserved_blocks.get())
     }
 

@@ -39,6 +39,7 @@ mod runaways;
 mod seams;
 mod set_aside;
 mod silent_nodes;
+mod sizes;
 mod slow_leave;
 mod snapshots;
 mod space;

@@ -17,7 +17,7 @@ use crate::inode::InodeCache;
 use crate::{Error, Lack, Result};
 
 /// How many extents an edit may take and free before it counts as full.
-const EXTENTS_MAX: usize = 128;
+pub(crate) const EXTENTS_MAX: usize = 128;
 
 /// Taking an extent empties one cell and fills two. Freeing one empties two and fills one.
 const PAGES_PER_EXTENT: usize = 3;
