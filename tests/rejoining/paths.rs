@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use rustix::fs::{Mode, OFlags};
 
-use super::rig::{Rig, mounts};
+use super::rig::{Fault, Rig, mounts};
 use crate::common::{Signal, path_of, wait_until};
 
 /// Node 0 has `open` below the old name, and is reloaded. Node 1 renames while the successor is held at `step`.
@@ -45,6 +45,21 @@ fn so_does_that_of_an_open_file() {
 #[test]
 fn a_successor_is_told_of_a_directory_in_which_it_is_not_yet_listed() {
     expect_new_path("fs.presence.before_pin", ["shot", "take"], ("shot", OFlags::PATH));
+}
+
+/// A path for each directory on the way would take half a million locks.
+#[test]
+fn a_job_that_works_very_deep_down_costs_a_successor_little() {
+    let rig = Rig::new(&[]);
+    let job = rig.job(
+        "for _ in range(1000): os.mkdir('d'); os.chdir('d')
+pause(); say(put('bottom'))",
+    );
+    rig.renew(Fault::Kill);
+    job.expect(&["done"]);
+    let locks = rig.node(0).counter("/locks/hits");
+    assert!(locks < 50_000, "{locks}");
+    rig.finish();
 }
 
 #[test]

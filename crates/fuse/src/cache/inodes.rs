@@ -194,7 +194,16 @@ impl File {
     }
 
     pub fn has_aliases(&self) -> bool {
-        self.inodes.borrow().len() > 1
+        self.aliases() > 1
+    }
+
+    pub(super) fn newest_ids(&self, count: usize) -> Vec<NodeId> {
+        self.inodes.borrow().values().rev().filter_map(Weak::upgrade).take(count).map(|it| it.id).collect()
+    }
+
+    /// How many inodes it has.
+    pub(super) fn aliases(&self) -> usize {
+        self.inodes.borrow().len()
     }
 }
 
@@ -336,7 +345,7 @@ impl Inodes {
 
     /// Makes an inode for a reply, which is counted. It has no name yet.
     pub fn add(&mut self, file: FileId, attributes: Attributes) -> Rc<Inode> {
-        let aliases = self.files.get(&file).map_or(0, |file| file.inodes.borrow().len());
+        let aliases = self.files.get(&file).map_or(0, |file| file.aliases());
         let id = self.ids.choose(file, aliases, |id| self.by_id.contains_key(&id));
         self.add_as(id, file, attributes)
     }

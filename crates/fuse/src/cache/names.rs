@@ -36,6 +36,9 @@ const PROBATION: Duration = Duration::from_secs(2);
 /// So many of the names that other nodes may have taken are remembered, for the renames that are under way.
 const LOST_MAX: usize = 64;
 
+/// A file with more inodes than this gets no further name trusted. Each costs a system call when the file changes, all in one turn.
+const TRUSTED_ALIASES_MAX: usize = 1024;
+
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Standing {
     /// Its dentry has no timeout.
@@ -153,7 +156,9 @@ impl Cache {
     pub fn trust(&self, dir: &Inode, name: &Name, inode: &Inode, thread: u32) -> Option<Timeout> {
         let (trust, last) = (&inode.trust, dir.entries().trusted_under(&name.1));
         let is_same = last == Some(inode.id) && trust.holds();
-        let is_free = last.is_none_or(|last| last == inode.id) && !trust.is_live();
+        let is_free = last.is_none_or(|last| last == inode.id)
+            && !trust.is_live()
+            && inode.file.aliases() <= TRUSTED_ALIASES_MAX;
         if dir.entries().changers.get() > 0 || !(is_same || is_free) {
             return None;
         }

@@ -498,6 +498,7 @@ impl Adapter {
         let attributes =
             found.attr.map_or_else(|| placeholder(found, uid, gid), |attr| Attributes::new(to_wire(&attr)));
         let inode = inodes.add(found.file, attributes);
+        self.cache.limit_aliases(&inode.file);
         inode.is_private.set(is_private);
         if !is_private {
             inodes.displace(name.clone(), inode.clone());

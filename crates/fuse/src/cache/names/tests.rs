@@ -41,3 +41,19 @@ fn no_gate_opens_once_a_lease_has_been_found_void() {
         assert!(opens());
     });
 }
+
+#[test]
+fn a_file_with_very_many_links_has_few_names_to_take_back_and_loses_inodes() {
+    play(async |kernel, cache, inode| {
+        let root = cache.inode(NodeId::ROOT).unwrap();
+        for link in 0..5000 {
+            let attributes = crate::cache::Attributes::new(Default::default());
+            let alias = cache.inodes.borrow_mut().add(inode.file.id, attributes);
+            cache.limit_aliases(&alias.file);
+            cache.trust(&root, &(root.id, link.to_string().into()), &alias, THREAD);
+        }
+        assert!(kernel.notifications.get() > 0);
+        cache.lose_names_of(&inode.file);
+        assert!((1..=TRUSTED_ALIASES_MAX as u64).contains(&cache.counters.attributes_expired.get()));
+    });
+}

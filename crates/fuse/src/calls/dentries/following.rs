@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{failpoint, now, reached, sleep, spawn};
+use allmend_env::{Pace, failpoint, now, reached, sleep, spawn};
 use allmend_format::FileId;
 use allmend_fs::{Error, Place};
 use bytes::Bytes;
@@ -288,7 +288,20 @@ impl Adapter {
         }
         failpoint("fuse.follow.begin").await;
         let began = now();
-        let (place, path) = match self.path_to(dir, round.guess.clone().or_else(|| self.place(inode))).await {
+        let guess = round.guess.clone().or_else(|| self.place(inode));
+        let found = match self.fs.place_of(dir, guess).await {
+            // A path is as long as its user likes, so none is built for a directory that has stayed.
+            Ok(Some(place))
+                if !round.must_walk
+                    && !inode.is_hidden.get()
+                    && Some(&place) == self.place(inode).as_ref() =>
+            {
+                return Walk::Arrived;
+            }
+            Ok(place) => self.path_to(dir, place).await,
+            Err(error) => Err(error),
+        };
+        let (place, path) = match found {
             Ok(Some((place, _))) if !round.must_walk && Some(&place) == self.place(inode).as_ref() => {
                 return Walk::Arrived;
             }
@@ -360,8 +373,9 @@ impl Adapter {
         mut dir: FileId,
         mut guess: Option<Place>,
     ) -> Result<Option<(Place, Vec<Bytes>)>, Error> {
-        let (root, mut places) = (self.file_of(NodeId::ROOT), Vec::new());
+        let (root, mut places, pace) = (self.file_of(NodeId::ROOT), Vec::new(), Pace::default());
         while Some(dir) != root {
+            pace.step().await;
             let place = self.fs.place_of(dir, guess).await?.filter(|_| places.len() < DEPTH_MAX);
             let Some(place) = place else { return Ok(None) };
             (dir, guess) = (place.parent, self.known_place(place.parent));

@@ -3,13 +3,14 @@
 //! The kernel may have very many directories, and each costs two locks and a read of the disk. So those in which programs work
 //! come before any call, any other comes when a call names it, and the rest follow at a pace that leaves the node to its jobs.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{sleep, spawn};
+use allmend_env::{Pace, pause_for, sleep, spawn};
 use allmend_fs::FileId;
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use rustc_hash::FxHashSet;
 use zerocopy::IntoBytes;
 
@@ -27,24 +28,37 @@ use crate::tables::{Note, Tables};
 const IN_A_STEP: usize = 8;
 const STEP: Duration = Duration::from_millis(20);
 
+/// So many of those in which programs work are followed at a time. One that takes longer than this makes room for the next.
+const FOLLOWED_AT_ONCE: usize = 128;
+const FOLLOWING_TURN: Duration = Duration::from_secs(1);
+
 impl Adapter {
     /// Brings the directories that `getcwd` shows to where they are now, since that asks nobody. An open one is an `fchdir` away.
     pub(super) async fn follow_working_directories(&self, succession: &Succession) {
         let numbers = FxHashSet::from_iter(succession.jobs.working_directories().await.into_iter().flatten());
-        let mut shown = BTreeMap::new();
         let all = self.cache.inodes.borrow().all();
         let is_shown = |it: &Rc<Inode>| it.opens.get() > 0 || numbers.contains(&it.file.id.block().0);
-        for inode in all.into_iter().filter(is_shown) {
-            let mut next = Some(inode);
-            while let Some(inode) = next.filter(|it| can_move(it) && !shown.contains_key(&it.id.0))
-                && let Some((parent, _)) = inode.name()
-            {
-                next = self.inode(parent).ok();
+        let shown = all.into_iter().filter(|it| can_move(it) && is_shown(it)).collect();
+        spawn(self.this.upgrade().expect("it is in use").follow_upwards(shown)).await;
+    }
+
+    /// Follows the `next` directories and all above them. It goes level by level, so that a deep one keeps no other waiting.
+    async fn follow_upwards(self: Rc<Self>, mut next: VecDeque<Rc<Inode>>) {
+        let (mut seen, pace) = (FxHashSet::from_iter(next.iter().map(|it| it.id)), Pace::default());
+        let directories = std::iter::from_fn(|| {
+            let inode = next.pop_front()?;
+            let above = inode.name().and_then(|(parent, _)| self.inode(parent).ok());
+            next.extend(above.filter(|it| can_move(it) && seen.insert(it.id)));
+            Some(inode)
+        });
+        let follow = async |inode: Rc<Inode>| {
+            pace.step().await;
+            if inode.name().is_some() {
                 self.be_present_in(&inode);
-                shown.insert(inode.id.0, self.follow(&inode, Cause::Moved(None)));
+                pause_for(FOLLOWING_TURN, self.follow(&inode, Cause::Moved(None))).await;
             }
-        }
-        join_all(shown.into_values()).await;
+        };
+        stream::iter(directories).for_each_concurrent(FOLLOWED_AT_ONCE, follow).await;
     }
 
     /// Catches up on `inode` if it is a directory, and hears of its moves from now on.
@@ -58,7 +72,11 @@ impl Adapter {
     pub(super) async fn catch_up_on_all(self: Rc<Self>) {
         let mut directories = self.cache.inodes.borrow().all();
         directories.retain(|inode| can_move(inode));
-        directories.iter().filter(|it| it.opens.get() > 0).for_each(|open| self.be_present_in(open));
+        let pace = Pace::default();
+        for open in directories.iter().filter(|it| it.opens.get() > 0) {
+            pace.step().await;
+            self.be_present_in(open);
+        }
         for (count, inode) in directories.iter().filter(|inode| is_unheeded(inode)).enumerate() {
             if count % IN_A_STEP == IN_A_STEP - 1 {
                 sleep(STEP).await;
