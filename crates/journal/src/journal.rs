@@ -265,6 +265,11 @@ impl Journal {
         reserve.from.is_some() && reserve.full_at.is_some()
     }
 
+    /// When it was last found so. While it is, it is tried twice a second.
+    pub fn disk_full_at(&self) -> Option<allmend_env::Instant> {
+        self.state().reserve.full_at.filter(|_| self.is_disk_full())
+    }
+
     /// Notes that a write of the caller's has found the disk full.
     pub fn note_disk_full(&self) {
         self.shared().note_disk_full();

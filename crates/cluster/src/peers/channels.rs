@@ -170,6 +170,8 @@ pub enum Channel {
     RelayHeld = 238,
     /// For a node that has had a file mapped for writing: record any copy into it that has been lost. Have you?
     LostCopies = 243,
+    /// A thin disk is full. Answer once you have unmapped what is free.
+    Unmapped = 250,
 }
 
 /// Whose work a message is, the most urgent first.
@@ -262,6 +264,7 @@ impl Channel {
             | Self::NewUsers
             | Self::QuotaStirred
             | Self::Full
+            | Self::Unmapped
             | Self::ExpectSnapshot
             | Self::EnterEpoch
             | Self::SnapshotDeleted

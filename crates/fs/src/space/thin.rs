@@ -16,10 +16,25 @@ use allmend_device::Error as DiskError;
 use allmend_env::{self as env, Instant};
 use allmend_format::{BLOCK_BYTES, Extent};
 use bytes::Bytes;
+use futures::future::join_all;
 use tokio::sync::Notify;
 
 use super::Allocator;
+use crate::peers::Question;
+use crate::volume::NoAnswer;
 use crate::{Error, Result};
+
+const UNMAPPED: Question<(), ()> = Question::new(Channel::Unmapped).since(13);
+
+/// After so many hurried rounds a node has unmapped what was free: that ages for two in the pool, and for two more if it goes to a group.
+const UNMAP_ROUNDS: u64 = 5;
+
+/// How long a refused call waits for those at most, and how long for a node that cannot be asked.
+const UNMAPPING_MAX: Duration = Duration::from_secs(15);
+const UNMAPPING_USUALLY: Duration = Duration::from_millis(1500);
+
+/// The disk can have room for the journal's trial and not for a call. That counts as full once it has happened so often in a row.
+const VAIN_ROOMS_MAX: u32 = 2;
 
 /// How often the others are told that the disk is full, and for how long they believe it.
 const TELL_EVERY: Duration = Duration::from_millis(500);
@@ -30,6 +45,8 @@ const BELIEVE_FOR: Duration = Duration::from_secs(3);
 pub(super) struct FullElsewhere {
     heard_at: Cell<Option<Instant>>,
     heard: Notify,
+    /// How many rounds of unmapping have ended here.
+    pub unmap_rounds: Cell<u64>,
 }
 
 impl FullElsewhere {
@@ -47,6 +64,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 pub(crate) struct Refusals {
     /// When the last one was, and until when calls are tried again.
     spell: Cell<Option<(Instant, Instant)>>,
+    /// How often unmapping has made room since a refused call last got any, and when it last did.
+    vain_rooms: Cell<(u32, Instant)>,
     /// How many buffers this node has lost. A call that may have met such a loss must not go on as if it had not.
     pub losses: Cell<u64>,
     /// How often open handles have been told of a loss.
@@ -119,6 +138,48 @@ impl Allocator {
     /// Notes that such a call has got its room, so that the next refusal is a first one again.
     pub(super) fn note_room_from_trash(&self) {
         self.refusals.spell.take();
+        self.refusals.vain_rooms.update(|(_, at)| (0, at));
+    }
+
+    /// Whether a disk that was found full at `refused_at` still is, once every member has unmapped what is free. Until then
+    /// its storage may be taken only by deleted files.
+    pub(crate) async fn stays_full(&self, refused_at: Instant) -> bool {
+        let (vain_rooms, room_at) = self.refusals.vain_rooms.get();
+        if refused_at <= room_at {
+            return false;
+        }
+        let vain_rooms = if room_at.elapsed() < HOPE_FOR { vain_rooms } else { 0 };
+        let ask = async |node| match node == self.cluster.me() {
+            true => self.unmap_what_is_free().await,
+            false if self.ask(node, UNMAPPED, &()).await == Err(NoAnswer::TooOld) => {
+                env::sleep(UNMAPPING_USUALLY).await
+            }
+            false => {}
+        };
+        env::pause_for(UNMAPPING_MAX, join_all(self.members().into_iter().map(ask))).await;
+        // The first trial to end may have begun before.
+        for _ in 0..2 {
+            let before = self.journal.disk_full_at();
+            while before.is_some() && self.journal.disk_full_at() == before && self.is_trading() {
+                if self.cluster.lease().await.is_err() {
+                    return false;
+                }
+                env::sleep(RETRY_PAUSE).await;
+            }
+        }
+        let is_full = self.journal.is_disk_full() || vain_rooms >= VAIN_ROOMS_MAX;
+        self.refusals.vain_rooms.set(if is_full { (0, room_at) } else { (vain_rooms + 1, env::now()) });
+        is_full
+    }
+
+    /// It also returns if nobody has said for a while that the disk is full.
+    async fn unmap_what_is_free(&self) {
+        self.hear_that_disk_is_full();
+        let rounds = &self.pool.full_elsewhere.unmap_rounds;
+        let enough = rounds.get() + UNMAP_ROUNDS;
+        while rounds.get() < enough && self.is_room_wanted() && self.background_turn().is_some() {
+            env::sleep(RETRY_PAUSE).await;
+        }
     }
 
     /// Takes a write out of the disk's cache, if its `error` was that the disk is full. Nothing in `extent` may count as
@@ -138,6 +199,9 @@ impl Allocator {
     /// Keeps a reserve, and listens for the nodes that find the disk full.
     pub(crate) fn hear_of_full_disk(&self) {
         self.journal.keep_reserve();
+        self.serve_from(self.this.clone(), UNMAPPED, async |allocator, _, ()| {
+            allocator.unmap_what_is_free().await
+        });
         let allocator = self.this.clone();
         self.cluster.on_message(Channel::Room, move |_, _| {
             _ = allocator.upgrade().inspect(|allocator| allocator.journal.share_reserve())

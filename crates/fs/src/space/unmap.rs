@@ -146,6 +146,7 @@ impl Allocator {
                 Err(error) => tracing::debug!("giving space back to the disk: {error}"),
             }
             pace.end().await;
+            self.pool.full_elsewhere.unmap_rounds.update(|count| count + 1);
         }
     }
 

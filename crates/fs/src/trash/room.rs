@@ -1,7 +1,7 @@
 //! Giving up the trash early, for space. The oldest records of all bins go first, and one node at a time takes them.
 //!
 //! A call that has been refused has a bounded part freed, and tries again. Nothing goes on what another node has said of the
-//! disk, nor on an estimate of how full the volume is.
+//! disk, nor on an estimate of how full the volume is, nor for a thin disk that free space has filled.
 
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ const SPARED_ARE_SWEPT_WITHIN: Duration = Duration::from_secs(15);
 /// Nothing tells how much a thin disk lacks. It gets 16 MiB, and twice as much each time that it is soon full again.
 const PORTION_BLOCKS_MIN: u64 = 1 << 12;
 const PORTION_BLOCKS_MAX: u64 = 1 << 18;
-const SOON_FULL_AGAIN: Duration = Duration::from_secs(2);
+const SOON_FULL_AGAIN: Duration = Duration::from_secs(5);
 
 /// The time for a portion to be unmapped, and for the journal to try the disk again.
 const PORTION_PAUSE: Duration = Duration::from_secs(1);
@@ -93,12 +93,15 @@ impl Fs {
 
     /// Frees one portion, unless the disk has not been tried since the last. False if the trash has nothing to give.
     async fn give_to_thin_disk(&self) -> Result<bool> {
-        let mut last = self.trash.last_portion.lock().await;
+        let (refused_at, mut last) = (env::now(), self.trash.last_portion.lock().await);
         let portion = match *last {
             Some((_, at)) if at.elapsed() < PORTION_PAUSE => return Ok(true),
             Some((blocks, at)) if at.elapsed() < SOON_FULL_AGAIN => PORTION_BLOCKS_MAX.min(2 * blocks),
             _ => PORTION_BLOCKS_MIN,
         };
+        if !self.finds_trash_empty().await && !self.stays_full(refused_at).await {
+            return Ok(true);
+        }
         let mut given = 0;
         while given < portion {
             // If another node is making room, the disk is tried again first.

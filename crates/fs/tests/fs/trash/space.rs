@@ -138,6 +138,31 @@ fn no_more_gives_way_than_is_needed_though_its_space_is_slow_to_come() {
 }
 
 #[test]
+fn the_trash_stays_on_a_thin_disk_that_only_deleted_files_have_filled() {
+    on_volume(64 << 30, async |rig| {
+        let nodes = [rig.mount().await, rig.mount().await];
+        let remove = nodes[0].run(async |fs| {
+            let top = show(fs, WEEK).await;
+            put(fs, top, "shot", &noise(1, 5 * MIB)).await.unwrap();
+            fs.unlink(top, b"shot").await.unwrap();
+        });
+        remove.await;
+        sleep(SWEPT).await;
+        rig.disk.set_backing_bytes(rig.disk.mapped_bytes() + 100 * MIB);
+        for node in nodes.iter().cycle().take(12) {
+            let churn = node.run(async |fs| {
+                put(fs, fs.root(), "scratch", &vec![1; 60 << 20]).await.unwrap();
+                fs.unlink(fs.root(), b"scratch").await.unwrap();
+            });
+            churn.await;
+            sleep(SWEPT / 4).await;
+        }
+        assert!(nodes.iter().any(|node| node.fs().stats().disk.refusals_for_space > 0));
+        nodes[0].run(async |fs| assert_eq!(listed(fs, &Root, "show").await, ["/shot"])).await;
+    });
+}
+
+#[test]
 fn the_trash_does_not_give_way_to_deleted_files_that_are_spared_for_a_successor() {
     on_volume(256 * MIB, async |rig| {
         let mut config = allmend_fs::Config::default();
