@@ -370,6 +370,8 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Everybody waited for a whole sweep](bugs/everybody-waited-for-a-whole-sweep.md)
 - [A call's work and memory grew faster than its job](bugs/work-grew-faster-than-its-job.md)
 - [A job's open file was freed while the trash stayed](bugs/an-open-file-went-before-the-trash.md)
+- [Garbage took a job's open file along](bugs/garbage-took-an-open-file.md)
+- [Scratch files emptied the trash of a thin disk](bugs/scratch-files-emptied-the-trash-of-a-thin-disk.md)
 - [Deep trees broke the operator's tools](bugs/deep-trees-broke-the-operators-tools.md)
 - [An upgrade forgot some of the jobs that the old node had barred](bugs/an-upgrade-forgot-barred-jobs.md)
 - [An estimate emptied the trash](bugs/an-estimate-emptied-the-trash.md)

@@ -52,8 +52,9 @@ pub(crate) struct Quotas {
 
 /// What frees orphans.
 pub(crate) trait Sweep {
-    /// Has `file` freed as soon as it can be, since somebody is waiting for its space.
-    fn hurry(&self, file: FileId);
+    /// Has `files` freed as soon as they can be, since somebody is waiting for their space. Returns those that go only if they
+    /// are asked for again.
+    fn hurry(&self, files: Vec<FileId>) -> Vec<FileId>;
 
     /// For how long this node has been trying to get some file back from its kernel.
     fn longest_recall(&self) -> Duration;

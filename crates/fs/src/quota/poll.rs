@@ -363,7 +363,7 @@ impl Quotas {
         let Some(sweep) = self.sweep.upgrade() else { return };
         for quota in quotas {
             let orphans = self.accounts.borrow_mut().take_orphans_to_hurry(quota);
-            orphans.into_iter().for_each(|file| sweep.hurry(file));
+            sweep.hurry(orphans).into_iter().for_each(|file| self.left_until_hurried(file));
         }
     }
 

@@ -55,6 +55,10 @@ impl LockWaits {
         self.round.update(|round| round + 1);
     }
 
+    pub(super) fn round(&self) -> u64 {
+        self.round.get()
+    }
+
     /// How many rounds have begun since the oldest wait did.
     pub(super) fn oldest_wait_rounds(&self) -> Option<u32> {
         self.waits.borrow().values().min().map(|began| self.rounds_since(*began))

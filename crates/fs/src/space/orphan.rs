@@ -246,10 +246,13 @@ struct Swept {
 }
 
 impl Sweep for Allocator {
-    fn hurry(&self, file: FileId) {
-        self.orphans.spared.yield_to_quota(file);
-        self.orphans.unanswered.give_up(file);
-        self.orphans.schedule_at(file, Instant::ZERO, Duration::ZERO);
+    fn hurry(&self, mut files: Vec<FileId>) -> Vec<FileId> {
+        let put_off = self.orphans.spared.yield_to_quota(&files);
+        for file in files.extract_if(.., |file| !put_off.contains(file)) {
+            self.orphans.unanswered.give_up(file);
+            self.orphans.schedule_at(file, Instant::ZERO, Duration::ZERO);
+        }
+        files
     }
 
     fn longest_recall(&self) -> Duration {

@@ -1,9 +1,9 @@
 //! Orphans that nobody has open, but that a successor may be about to open again.
 //!
 //! If a fenced node rejoins, its programs still have its files open, some of them without a name. The lock table keeps its
-//! pins, but can lose them with its keepers. So for a while no orphan is freed that the node can have heard of. A full ledger
-//! or volume ends that for the files of which there is no pin, and as a last resort for all. A full quota or thin disk ends it for all but those that
-//! were seen open.
+//! pins, but can lose them with its keepers. So for a while no orphan is freed that the node can have heard of. A shortage
+//! ends that for the files of which there is no pin. The others go only as a last resort, and a full quota or thin disk never
+//! gets those that were seen open.
 //! A file that is freed too soon fails its programs, loudly.
 
 use std::cell::{Cell, RefCell};
@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_cluster::{Member, Standing, View};
-use allmend_env::{Instant, now, reached, sleep_until, spawn};
+use allmend_env::{Instant, now, reached, sleep, spawn};
 use allmend_format::ledger::Entry;
 use allmend_format::{Feature, FileId, NodeId, Traits};
 use allmend_locks::{Guard, REJOINING_TIME};
@@ -23,6 +23,22 @@ use crate::{Lock, Result};
 
 /// How long after a death the calls that starve for space leave a successor to open its files again.
 const REOPENING_TIME: Duration = Duration::from_secs(5);
+
+/// How long a shortage must go on asking for a pinned file, and the longest pause that counts as going on.
+#[derive(Clone, Copy)]
+struct Insistence {
+    lasting: Duration,
+    pause_max: Duration,
+}
+
+/// A call at a quota's limit asks many times a second. A thin disk asks at each sweep, and counts as full for some time after.
+const OF_QUOTA: Insistence =
+    Insistence { lasting: Duration::from_millis(500), pause_max: Duration::from_millis(1500) };
+const OF_DISK: Insistence = Insistence { lasting: Duration::from_secs(6), pause_max: Duration::from_secs(6) };
+
+/// A volume is still short if so many rounds have found that since the other files were freed, and how often a task looks.
+const SHORT_ROUNDS: u64 = 2;
+const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(crate) struct Spared {
@@ -44,6 +60,8 @@ pub(crate) struct Spared {
     wanted: RefCell<FxHashSet<FileId>>,
     /// Those that one had. To the keepers a cached lock is as good as a pin, so they may be many.
     were_pinned: RefCell<FxHashSet<FileId>>,
+    /// Since when a shortage has been asking for some of those, and when it last did.
+    asked: RefCell<FxHashMap<FileId, (Instant, Instant)>>,
 }
 
 /// Which spared files a shortage asks for.
@@ -65,6 +83,7 @@ impl Spared {
 
     pub(super) fn forget(&self, file: FileId) {
         self.closed_at.borrow_mut().remove(&file);
+        self.asked.borrow_mut().remove(&file);
         [&self.were_open, &self.wanted, &self.were_pinned]
             .iter()
             .for_each(|all| _ = all.borrow_mut().remove(&file));
@@ -80,13 +99,34 @@ impl Spared {
         self.may_yield(file) && matches!(self.closed_at.borrow().get(&file), Some(Some(_)))
     }
 
-    /// Stops sparing `file`, whose quota is running out, unless a node that has died may have had it open.
-    pub(super) fn yield_to_quota(&self, file: FileId) {
-        match (self.may_yield(file), self.were_open.borrow().contains(&file)) {
-            (true, false) => _ = self.closed_at.borrow_mut().insert(file, None),
-            (true, true) => _ = self.wanted.borrow_mut().insert(file),
-            (false, _) => {}
+    /// Stops sparing `files`, whose quota is running out. Returns those that must be asked for again: a node that has died
+    /// may have had them open, and the others may be enough.
+    pub(super) fn yield_to_quota(&self, files: &[FileId]) -> FxHashSet<FileId> {
+        let (pinned, others): (Vec<_>, Vec<_>) =
+            files.iter().partition(|it| self.would_yield(**it) && self.were_pinned.borrow().contains(*it));
+        self.wanted.borrow_mut().extend(others.iter().filter(|it| self.may_yield(**it)));
+        if !others.is_empty() {
+            pinned.iter().for_each(|file| _ = self.asked.borrow_mut().remove(file));
         }
+        pinned.into_iter().filter(|file| !self.gives_in(*file, OF_QUOTA)).collect()
+    }
+
+    /// Notes that a shortage asks for the pinned `file`, and stops sparing it if that has insisted.
+    fn gives_in(&self, file: FileId, insistence: Insistence) -> bool {
+        let mut asked = self.asked.borrow_mut();
+        let earlier = asked.get(&file).filter(|(_, last)| last.elapsed() <= insistence.pause_max);
+        let since = earlier.map_or(now(), |(since, _)| *since);
+        asked.insert(file, (since, now()));
+        let gives_in = since.elapsed() >= insistence.lasting && self.reopened_by() <= now();
+        if gives_in {
+            self.closed_at.borrow_mut().insert(file, None);
+        }
+        gives_in
+    }
+
+    /// By when prompt successors of all the dead have their files open again.
+    fn reopened_by(&self) -> Instant {
+        self.deaths.borrow().last().map_or(now(), |(_, seen)| *seen) + REOPENING_TIME
     }
 
     fn may_yield(&self, file: FileId) -> bool {
@@ -132,9 +172,11 @@ impl Allocator {
         let is_wanted_by_disk = self.is_room_wanted()
             && !spared.is_in_transit.get()
             && !spared.were_open.borrow().contains(&file);
-        if is_wanted_by_disk || !self.may_be_reopened(file) {
+        if !self.may_be_reopened(file) {
             return Ok(false);
-        } else if !spared.wanted.borrow_mut().remove(&file) {
+        } else if is_wanted_by_disk && spared.were_pinned.borrow().contains(&file) {
+            return Ok(!spared.gives_in(file, OF_DISK));
+        } else if !spared.wanted.borrow_mut().remove(&file) && !is_wanted_by_disk {
             return Ok(true);
         }
         // Whoever has made a file holds its lock without a row.
@@ -216,22 +258,42 @@ impl Allocator {
         }
         let allocator = self.strong();
         self.leave_to_task(self.superblock.root(), Prize::Spared, async move {
-            let is_last_resort = async || {
-                let Ok(files) = allocator.files() else { return false };
-                files.is_trash_empty().await && now() < allocator.pool.scarce_until.get()
-            };
-            if !is_last_resort().await {
-                return;
-            }
-            let last_death = allocator.orphans.spared.deaths.borrow().last().map(|(_, seen)| *seen);
-            sleep_until(last_death.unwrap_or(now()) + REOPENING_TIME).await;
-            if is_last_resort().await && allocator.sacrifice(Sacrifice::All) {
+            if allocator.needs_last_resort().await && allocator.sacrifice(Sacrifice::All) {
                 allocator.sweep_all(Busy::Skip).await;
-                for file in allocator.lock_waits.awaited(Prize::Orphan) {
-                    allocator.outlast_freeing(file).await;
-                }
+                allocator.outlast_all_freeing().await;
             }
         });
+    }
+
+    async fn needs_last_resort(&self) -> bool {
+        let is_trash_empty = async || match self.files() {
+            Ok(files) => files.is_trash_empty().await,
+            Err(_) => false,
+        };
+        if !is_trash_empty().await {
+            return false;
+        }
+        let (due, first_round) = (self.orphans.spared.reopened_by(), self.lock_waits.round());
+        let stays_short = async |rounds_from| loop {
+            if now() >= self.pool.scarce_until.get() || !self.is_trading() {
+                return false;
+            } else if now() >= due && self.lock_waits.round() >= rounds_from + SHORT_ROUNDS {
+                return true;
+            }
+            sleep(LOOK_EVERY).await;
+        };
+        if !stays_short(first_round).await {
+            return false;
+        }
+        // Those rounds have left some of the other files to tasks.
+        self.outlast_all_freeing().await;
+        stays_short(self.lock_waits.round()).await && is_trash_empty().await
+    }
+
+    async fn outlast_all_freeing(&self) {
+        for file in self.lock_waits.awaited(Prize::Orphan) {
+            self.outlast_freeing(file).await;
+        }
     }
 
     /// Times each death from when it happens. Runs for as long as the node does.

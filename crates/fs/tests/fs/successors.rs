@@ -246,6 +246,41 @@ fn but_not_before_a_prompt_successor_has_come() {
     });
 }
 
+/// The scene loses its name after the fence, so only the lock table can tell it from the garbage.
+#[test]
+fn a_shortage_takes_no_file_that_a_dead_node_had_open_while_other_deleted_files_are_enough() {
+    for scarce in ["quota", "volume", "thin disk"] {
+        on_volume(if scarce == "volume" { 256 * MIB } else { 64 << 30 }, async |rig| {
+            let (saver, looker) = (rig.mount().await, rig.mount().await);
+            let victim = rig.mount_with(rejoining(false)).await;
+            let limit = crate::quotas::bytes(if scarce == "quota" { 100 * MIB } else { 32 << 30 });
+            let top = crate::quotas::limited(&saver, "show", limit).await;
+            let scene = saver.run(async move |fs| put(fs, top, "scene", b"old").await.unwrap()).await;
+            std::mem::forget(open(&victim, scene).await.unwrap());
+            rig.kill(&victim);
+            sleep(12 * SECOND).await;
+            saver.run(async move |fs| fs.unlink(top, b"scene").await.unwrap()).await;
+            if scarce == "thin disk" {
+                rig.disk.set_backing_bytes(rig.disk.mapped_bytes() + 100 * MIB);
+            }
+            let began = now();
+            // After a minute it would go in any case.
+            for _ in (0..40).take_while(|_| began.elapsed() < 25 * SECOND) {
+                let save = saver.run(async move |fs| put(fs, top, "cache", &[1; 8 << 20]).await);
+                match save.await {
+                    Ok(file) => drop(open(&looker, file).await),
+                    Err(_) if scarce == "thin disk" => sleep(5 * SECOND).await,
+                    Err(error) => panic!("{scarce}: {error}"),
+                }
+                _ = saver.run(async move |fs| fs.unlink(top, b"cache").await).await;
+            }
+            rig.disk.set_backing_bytes(64 << 30);
+            let heir = rig.mount_with(rejoining(true)).await;
+            assert!(open(&heir, scene).await.is_ok(), "{scarce}");
+        });
+    }
+}
+
 #[test]
 fn they_stay_if_space_is_called_in_and_none_is_lacking() {
     const RECLAIM: allmend_cluster::Channel = allmend_cluster::Channel::Reclaim;
