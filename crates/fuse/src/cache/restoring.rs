@@ -84,13 +84,28 @@ impl Cache {
     /// process's replies must have taken effect. Whatever is left takes a call of the node's own for each inode that a
     /// program uses, and a busy mount asks for those faster than they can be made.
     ///
-    /// `has_size` hears of each size that the kernel is seen to have.
-    pub async fn review(&self, inodes: &[Rc<Inode>], has_size: impl Fn(NodeId, u64)) {
+    /// `has_size` hears of each size that the kernel is seen to have, in the inodes that are open.
+    pub async fn review(
+        &self,
+        inodes: &[Rc<Inode>],
+        is_open: impl Fn(NodeId) -> bool,
+        has_size: impl Fn(NodeId, u64),
+    ) {
+        let is_still = |inode: &Inode| {
+            inode.file.receipts.are_in()
+                && inode.record.is_some_and(|it| it.resizer().is_none() && it.truncator().is_none())
+        };
         let review = async |batch: &[Rc<Inode>]| {
+            let were_still = Vec::from_iter(batch.iter().map(|inode| is_still(inode)));
             let seen = self.kernel.review(batch.iter().map(|inode| inode.id).collect()).await;
-            for (inode, seen) in batch.iter().zip(seen.into_iter().flatten()) {
+            for ((inode, was_still), seen) in batch.iter().zip(were_still).zip(seen.into_iter().flatten()) {
                 let (state, (rights, size)) = (&inode.attributes, seen.unzip());
-                size.inspect(|size| has_size(inode.id, *size));
+                if let Some(size) = size.filter(|_| is_open(inode.id)) {
+                    has_size(inode.id, size);
+                    if was_still && is_still(inode) && state.told().mode & libc::S_IFMT == libc::S_IFREG {
+                        inode.size.was_seen(size);
+                    }
+                }
                 if rights == Some(rights_in(&state.told())) && !state.rights.are_being_stored() {
                     state.rights.are_behind.set(false);
                 }
@@ -100,6 +115,14 @@ impl Cache {
             }
         };
         stream::iter(inodes.chunks(REVIEW_BATCH)).for_each_concurrent(REVIEWERS, review).await;
+    }
+
+    /// Whether the kernel is known to have the owner in `attr` for a restored `inode`, and no less than its size.
+    pub fn needs_no_news(&self, inode: &Inode, attr: &allmend_fs::Attr) -> bool {
+        let told = inode.attributes.told();
+        inode.size.has_reached(attr.size)
+            && (told.uid, told.gid) == (attr.uid, attr.gid)
+            && !inode.attributes.rights.may_differ()
     }
 
     /// Ends every timeout of attributes, and so closes every gate, so that the kernel asks before it believes anything. Returns the inodes.

@@ -20,7 +20,7 @@ const OWN: u32 = 9;
 #[derive(Default)]
 pub struct Slow {
     size: Cell<u64>,
-    notifications: Cell<u32>,
+    pub notifications: Cell<u32>,
     has_let_all_run: Cell<bool>,
     /// Whether the threads wait for a processor, and not for a page.
     pub is_starved: Cell<bool>,

@@ -80,7 +80,7 @@ impl Adapter {
         if own.clone().count() >= JOBS_PER_USER_MAX
             && let Some((&idlest, _)) = own.min_by_key(|(_, waiting)| waiting.since)
         {
-            jobs.remove(&idlest).map(Waiting::abandon);
+            jobs.remove(&idlest).into_iter().for_each(Waiting::abandon);
         }
         drop(jobs);
         self.park_trash_job((uid, number), job, VecDeque::new());

@@ -33,6 +33,8 @@ pub(super) struct Ends {
     sizes: RefCell<FxHashMap<NodeId, u64>>,
     /// The inodes for which that was not too much.
     unshrunk: RefCell<FxHashSet<NodeId>>,
+    /// Those whose attributes needed no change once they were open again. Any later change comes as news.
+    current: RefCell<FxHashSet<NodeId>>,
     old: RefCell<BTreeMap<u64, OldEnd>>,
     raised_at: Cell<Instant>,
     /// The inodes that the last node had pinned as tails.
@@ -78,10 +80,20 @@ fn reads(descriptor: &Descriptor) -> bool {
 }
 
 impl Ends {
-    pub fn note_size(&self, inode: NodeId, size: u64, is_open: bool) {
-        if is_open {
-            self.sizes.borrow_mut().insert(inode, size);
+    pub fn note_size(&self, inode: NodeId, size: u64) {
+        self.sizes.borrow_mut().insert(inode, size);
+    }
+
+    /// For an `inode` that is open again and needs no news of its file, which has this `size`.
+    pub fn note_current(&self, inode: &Inode, size: u64) {
+        let may_have_risen = inode.record.is_none_or(|it| it.writer().is_some());
+        if self.sizes.borrow().get(&inode.id) == Some(&size) && !may_have_risen {
+            self.current.borrow_mut().insert(inode.id);
         }
+    }
+
+    pub fn is_current(&self, inode: &Inode) -> bool {
+        self.current.borrow().contains(&inode.id)
     }
 
     /// For a `descriptor` whose file has just been opened again, and has this `size`. A size that was not seen may be any.
@@ -114,7 +126,7 @@ impl Ends {
 
     /// Those of the `open` inodes whose sizes may be too large. It ends the comparing.
     pub fn shrunk_among(&self, mut open: Vec<std::rc::Rc<Inode>>) -> Vec<std::rc::Rc<Inode>> {
-        let (_, unshrunk) = (self.sizes.take(), self.unshrunk.take());
+        let (_, _, unshrunk) = (self.sizes.take(), self.current.take(), self.unshrunk.take());
         open.retain(|inode| !unshrunk.contains(&inode.id));
         open
     }

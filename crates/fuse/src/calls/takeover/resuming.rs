@@ -13,7 +13,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, failpoint, pause_for, sleep, sleep_until, spawn};
+use allmend_env::{Instant, Pace, failpoint, pause_for, sleep, sleep_until, spawn};
 use allmend_fs::Error;
 use futures::{StreamExt, stream};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -104,9 +104,8 @@ impl Adapter {
             sleep_until(ended_by + WAIT_FOR_UNSEEN).await;
         }
         let inodes = self.cache.doubt_everything().await;
-        self.cache
-            .review(&inodes, |id, size| succession.ends.note_size(id, size, open.contains_key(&id)))
-            .await;
+        let has_size = |id, size| succession.ends.note_size(id, size);
+        self.cache.review(&inodes, |id| open.contains_key(&id), has_size).await;
         let mut verdict = Verdict::default();
         let risks = Vec::from_iter(tables.risks.records());
         if header.get(Field::IsOrderly) == 0 {
@@ -130,10 +129,14 @@ impl Adapter {
         risks.into_iter().for_each(|record| tables.risks.remove(record));
         failpoint("fuse.takeover.judged").await;
 
-        let inodes = stream::iter(inodes.iter().filter(|inode| !inode.is_forgotten()));
+        let (inodes, pace) =
+            (stream::iter(inodes.iter().filter(|inode| !inode.is_forgotten())), Pace::default());
         let need_work =
             inodes.filter(|inode| std::future::ready(inode.opens.get() > 0 || !inode.filled.is_empty()));
-        let renewed = need_work.map(async |inode| self.renew(inode).await.then(|| inode.clone()));
+        let renewed = need_work.map(async |inode| {
+            pace.step().await;
+            self.renew(inode).await.then(|| inode.clone())
+        });
         let open = renewed.buffer_unordered(AT_ONCE).filter_map(std::future::ready).collect().await;
         let shrunk = succession.ends.shrunk_among(open);
         pause_for(LOWERING_MAX, spawn(self.this.upgrade().expect("it is in use").lower_sizes(shrunk))).await;
@@ -201,6 +204,14 @@ impl Adapter {
                     reopened => reopened.map(|_| None),
                 },
             };
+            // With more open files than the cache holds, a later look would have to fetch each again.
+            if matches!(loss, Ok(None))
+                && !inode.file.id.is_directory()
+                && let Ok(attr) = self.fs.getattr(inode.file.id).await
+                && self.cache.needs_no_news(&inode, &attr)
+            {
+                succession.ends.note_current(&inode, attr.size);
+            }
             (*id, pages.is_some(), loss)
         };
         let mut outcomes = stream::iter(open).map(reopen).buffer_unordered(AT_ONCE);
@@ -312,7 +323,7 @@ impl Adapter {
             inode.record.inspect(|record| record.set_pages(None));
         }
         let is_open = inode.opens.get() > 0 && !inode.file.id.is_directory();
-        if is_open {
+        if is_open && !self.succession().ends.is_current(inode) {
             self.renew_attributes(inode).await;
         }
         is_open
