@@ -29,6 +29,8 @@ pub(crate) enum Prize {
     Orphan,
     /// What the buffer has reserved for the worst case.
     Buffer,
+    /// The orphans that are kept for a successor. It goes by the root's id, and waits for the locks of the trash.
+    Spared,
 }
 
 /// This node's waits for files' locks, and its recalls from the kernel. Each is dated by the round in which it began.
@@ -51,6 +53,10 @@ struct Recall {
 impl LockWaits {
     pub(super) fn begin_round(&self) {
         self.round.update(|round| round + 1);
+    }
+
+    pub(super) fn round(&self) -> u64 {
+        self.round.get()
     }
 
     /// How many rounds have begun since the oldest wait did.
