@@ -48,6 +48,7 @@ const LISTS: usize = 6;
 pub struct Notices {
     pub loans: crate::callers::priority::Loans,
     lease_end_nanos: AtomicU64,
+    last_lease_end_nanos: AtomicU64,
     has_many_pages: AtomicBool,
     last_request: AtomicU64,
     callers_kept_until_nanos: AtomicU64,
@@ -83,6 +84,9 @@ impl Board {
     /// Says when the lease ends, and whether other nodes would then wait to hear that the pages are gone.
     pub fn set_lease(&self, end: Instant, has_many_pages: bool) {
         self.notices.has_many_pages.store(has_many_pages, SeqCst);
+        if end != Instant::ZERO {
+            self.notices.last_lease_end_nanos.store(end.as_nanos(), SeqCst);
+        }
         self.notices.lease_end_nanos.store(end.as_nanos(), SeqCst);
     }
 
@@ -134,6 +138,11 @@ impl Drop for Posted {
 impl Notices {
     pub fn lease_end(&self) -> Instant {
         Instant::from_nanos(self.lease_end_nanos.load(SeqCst))
+    }
+
+    /// The same, but that it stays when the node stops or ends.
+    pub fn last_lease_end(&self) -> Instant {
+        Instant::from_nanos(self.last_lease_end_nanos.load(SeqCst))
     }
 
     /// For the watchdog of a node that has ended.

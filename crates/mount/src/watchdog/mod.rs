@@ -24,6 +24,7 @@
 
 #![allow(unsafe_code)]
 
+mod alarm;
 mod combing;
 pub mod evictor;
 pub mod gate;
@@ -42,7 +43,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::rc::Rc;
 
 use allmend_cluster::{Cluster, Timing};
-use allmend_env::{now, random};
+use allmend_env::{Instant, now, random};
 use allmend_format::slot::WatchdogContact;
 use allmend_fuse::tables::Field;
 use rustix::io::Errno;
@@ -51,6 +52,7 @@ use rustix::process::{Pid, WaitId, WaitIdOptions, WaitOptions};
 use crate::Options;
 use crate::device::board::Board;
 use crate::mountpoint::{Connection, open_abort_file};
+use crate::watchdog::alarm::Alarm;
 use crate::watchdog::gate::Gate;
 use crate::watchdog::messages::Messenger;
 use crate::watchdog::process::Watch;
@@ -59,6 +61,7 @@ pub use crate::watchdog::relief::Relief;
 /// The second process. Dropping it has it do what it does when the node dies, and waits for that.
 pub struct Watchdog {
     abort: OwnedFd,
+    alarm: Rc<Alarm>,
     /// Set from the start on.
     process: Cell<Option<Pid>>,
     pub gate: Option<Gate>,
@@ -77,17 +80,22 @@ impl Watchdog {
         options: &Options,
         relief: Option<Relief<'_>>,
     ) -> io::Result<Self> {
-        let abort = open_abort_file(connection)?;
-        let (told, rejoins) = (Rc::downgrade(board), relief.is_some());
+        let (abort, alarm) = (open_abort_file(connection)?, Rc::new(Alarm::new()?));
+        let (told, timer, rejoins) = (Rc::downgrade(board), alarm.clone(), relief.is_some());
         cluster.on_lease_end(move |end, drop_time| {
             let Some(board) = told.upgrade() else { return };
             // A heartbeat from before a pause gives a lease that is over already. No page is filled under it, so it must not
             // undo the evidence that they went in time.
             let end = if rejoins && end <= now() { end.min(board.notices().lease_end()) } else { end };
+            // The timer comes first, so that it is never later than the last heartbeat allows. A node that stops is about to end.
+            timer.set(match end {
+                Instant::ZERO => board.notices().last_lease_end().min(now() + Timing::LEASE),
+                end => end,
+            });
             board.set_lease(end, drop_time > Timing::DROP_TIME_FREE);
         });
         let oldest_kernel = options.oldest_kernel;
-        let watchdog = Self { abort, process: Cell::new(None), gate, connection, oldest_kernel };
+        let watchdog = Self { abort, alarm, process: Cell::new(None), gate, connection, oldest_kernel };
         watchdog.fork(device, board, cluster, relief)?;
         Ok(watchdog)
     }
@@ -129,6 +137,7 @@ impl Watchdog {
         let watch = Watch {
             node: rustix::process::getpid().as_raw_nonzero().get(),
             notices: board.notices(),
+            alarm: &self.alarm,
             kernel: Messenger(device),
             abort: self.abort.as_fd(),
             connection: self.connection,
@@ -166,7 +175,7 @@ impl Drop for Watchdog {
         self.gate = None;
         // SAFETY: plain system calls, on a child that has not been reaped.
         unsafe {
-            libc::kill(process.as_raw_pid(), process::has_ended());
+            libc::kill(process.as_raw_pid(), alarm::has_ended());
             libc::kill(process.as_raw_pid(), libc::SIGCONT);
         }
         while rustix::process::waitpid(Some(process), WaitOptions::empty()).err() == Some(Errno::INTR) {}

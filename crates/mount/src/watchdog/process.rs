@@ -21,6 +21,7 @@ use allmend_fuse::{LAST_SIZE, WAIT_FOR_UNSEEN};
 use crate::callers::procfs::{block_until_run, is_stopped, processor_time_ms};
 use crate::device::board::{List, Notices, SharedMemory};
 use crate::mountpoint::Connection;
+use crate::watchdog::alarm::{Alarm, await_signal, died, has_ended};
 use crate::watchdog::combing::Combers;
 use crate::watchdog::evictor;
 use crate::watchdog::gate::Gate;
@@ -63,6 +64,7 @@ const COMBING_MAX: Duration = Duration::from_millis(200);
 pub struct Watch<'a> {
     pub node: libc::pid_t,
     pub notices: &'a Notices,
+    pub alarm: &'a Alarm,
     pub kernel: Messenger<'a>,
     pub abort: BorrowedFd<'a>,
     pub connection: Connection,
@@ -112,7 +114,7 @@ impl Watch<'_> {
             let signal = await_signal(&[has_ended(), died()], if is_orphan { Duration::ZERO } else { pause });
             (is_orphan || signal.is_some()).then_some(signal != Some(has_ended()))
         });
-        self.punctuality.note_lease(self.notices.lease_end());
+        self.punctuality.note_lease(self.notices);
         self.last_lease_end.set(self.notices.lease_end());
         self.notices.end_lease();
         self.notices.loans.end_all();
@@ -199,12 +201,13 @@ impl Watch<'_> {
         }
     }
 
-    /// Closes every descriptor but the gate, the listener and these. The rest must never be used again.
+    /// Closes every descriptor but the gate, the listener, the alarm and these. The rest must never be used again.
     fn close_all_but(&self, [a, b, c]: [Option<RawFd>; 3]) {
         let gate = self.gate.get().map(|gate| gate.0.as_raw_fd());
         let line = self.relief.map(|relief| relief.line.as_raw_fd());
-        let mut kept =
-            [a, b, c, gate, line, self.listener.map(|(listener, _)| listener.as_raw_fd()), Some(RawFd::MAX)];
+        let listener = self.listener.map(|(listener, _)| listener.as_raw_fd());
+        let [timer, signals] = self.alarm.descriptors().map(Some);
+        let mut kept = [a, b, c, gate, line, listener, timer, signals, Some(RawFd::MAX)];
         kept.sort_unstable();
         let mut first = 0;
         for fd in kept.into_iter().flatten() {
@@ -225,15 +228,15 @@ impl Watch<'_> {
                 return result;
             }
             let end = self.notices.lease_end();
-            self.punctuality.note_lease(end);
+            self.punctuality.note_lease(self.notices);
             lapse.take_if(|(since, ..)| *since != end);
-            pause = end.saturating_duration_since(now());
-            if !pause.is_zero() {
+            if now() < end {
                 self.held_up_since.set(None);
                 self.are_pages_gone.set(false);
                 self.answer_with(false, false);
-                // The node may cut it short.
-                pause = pause.min(Timing::LEASE);
+                self.alarm.sleep(self.listener.map(|(listener, _)| listener));
+                // Whoever has called has yet to say what for.
+                pause = self.notices.lease_end().saturating_duration_since(now()).min(SILENT_POLL);
                 continue;
             }
             // Each time, since the node may have been about to open it. A read is better off waiting for a successor behind it.
@@ -515,25 +518,4 @@ fn hear(caller: &mut TcpStream, time: Instant) -> Option<[u8; 16]> {
     let (mut words, patience) = ([0; _], time.saturating_duration_since(now()));
     caller.set_read_timeout(Some(patience)).or_else(|_| caller.set_nonblocking(true)).ok()?;
     (caller.read(&mut words).ok()? == words.len()).then_some(words)
-}
-
-/// The signal by which a node says that it has ended.
-pub fn has_ended() -> libc::c_int {
-    libc::SIGRTMAX()
-}
-
-/// The one by which the kernel says so.
-fn died() -> libc::c_int {
-    libc::SIGRTMAX() - 1
-}
-
-/// Takes one of these blocked `signals`, if it comes within `limit`.
-fn await_signal(signals: &[libc::c_int], limit: Duration) -> Option<libc::c_int> {
-    let limit = libc::timespec { tv_sec: limit.as_secs() as _, tv_nsec: limit.subsec_nanos() as _ };
-    // SAFETY: plain system calls on memory of this frame.
-    unsafe {
-        let mut awaited: libc::sigset_t = mem::zeroed();
-        signals.iter().for_each(|signal| _ = libc::sigaddset(&mut awaited, *signal));
-        Some(libc::sigtimedwait(&awaited, ptr::null_mut(), &limit)).filter(|signal| *signal > 0)
-    }
 }

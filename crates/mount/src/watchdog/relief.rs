@@ -60,9 +60,10 @@ pub struct Punctuality {
 }
 
 impl Punctuality {
-    /// Notes the `end` that the board shows. Zero says only that the node has ended.
-    pub(super) fn note_lease(&self, end: Instant) {
-        if end != Instant::ZERO && (end > self.lease_end.replace(end) || end > now()) {
+    /// Notes the last lease that the node has had.
+    pub(super) fn note_lease(&self, notices: &Notices) {
+        let end = notices.last_lease_end();
+        if end > self.lease_end.replace(end) || notices.lease_end() > now() {
             self.late.iter().for_each(|late| late.set(None));
         }
     }
@@ -91,5 +92,23 @@ impl Punctuality {
         let mut late = self.late[0].get()?.into_iter().chain(self.late[1].get()?).filter(|inode| *inode != 0);
         let all = std::array::from_fn(|_| late.next().unwrap_or(0));
         late.next().is_none().then_some(all)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::device::board::Board;
+
+    #[test]
+    fn the_last_lease_counts_though_the_watchdog_has_slept_through_it() {
+        let (board, pages, last) = (Board::new().unwrap(), Punctuality::default(), now() + Timing::LEASE);
+        board.set_lease(now(), false);
+        pages.note_lease(board.notices());
+        pages.late.iter().for_each(|late| late.set(Some([0; _])));
+        board.set_lease(last, false);
+        board.set_lease(Instant::ZERO, false);
+        pages.note_lease(board.notices());
+        assert_eq!((pages.lease_end.get(), pages.all_late()), (last, None));
     }
 }
