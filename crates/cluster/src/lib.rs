@@ -37,6 +37,7 @@ pub use detection::vouching::{question_of_life, question_of_work};
 pub use error::{Error, Gone, Stopped};
 pub use latest::{Ended, Follower};
 pub use liveness::last_beat::LastBeat;
+pub use liveness::lingering::question_of_pages;
 pub use liveness::registrant::register_key;
 pub use membership::doorstep::wait_for_peers;
 pub use peers::{Channel, Class, UNSERVED, Visit, fuzz_peer_bytes};

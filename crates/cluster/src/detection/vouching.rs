@@ -12,11 +12,10 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, now, timeout};
+use allmend_env::{Instant, now};
 use allmend_format::slot::WatchdogContact;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::liveness::lingering::call_watchdog;
+use crate::liveness::lingering::ask_watchdog;
 use crate::liveness::registrant::Registrant;
 
 const QUESTION_MAX: Duration = Duration::from_secs(1);
@@ -65,7 +64,7 @@ impl Vouching {
         self.first_asked.set(Some(first_asked));
         if !self.is_asking.replace(true) {
             me.spawn((self.clone(), me.clone()), async move |(vouching, me)| {
-                let answer = ask(&me, watchdog, question_of_life).await;
+                let answer = ask_watchdog(&me, watchdog, question_of_life, QUESTION_MAX).await;
                 vouching.last_answer.update(|last| answer.map(|it| it == [1]).or(last));
                 vouching.is_asking.set(false);
             });
@@ -87,7 +86,7 @@ impl Vouching {
         if self.next_question_of_work.get() <= now() {
             self.next_question_of_work.set(now() + QUESTION_MAX + WORK_PERIOD);
             me.spawn((self.clone(), me.clone()), async move |(vouching, me)| {
-                let answer = ask(&me, watchdog, question_of_work).await;
+                let answer = ask_watchdog(&me, watchdog, question_of_work, QUESTION_MAX).await;
                 let worked = answer.map(|it| (Duration::from_millis(u64::from_le_bytes(it)), now()));
                 let has_grown = |((time, _), (before, at)): ((Duration, _), (_, Instant))| {
                     time.saturating_sub(before) >= at.elapsed().mul_f64(WORK_SHARE_MIN)
@@ -99,20 +98,4 @@ impl Vouching {
             });
         }
     }
-}
-
-async fn ask<const N: usize>(
-    me: &Registrant,
-    watchdog: WatchdogContact,
-    question: fn([u8; 16]) -> [u8; 16],
-) -> Option<[u8; N]> {
-    let call = async {
-        let mut stream = call_watchdog(me, watchdog.address).await?;
-        stream.write_all(&question(watchdog.token)).await.ok()?;
-        // One that has not heard the question in time, or does not know it, answers another, or none.
-        let mut answer = Vec::new();
-        _ = stream.take(N as u64 + 1).read_to_end(&mut answer).await;
-        answer.try_into().ok()
-    };
-    timeout(QUESTION_MAX, call).await.ok().flatten()
 }

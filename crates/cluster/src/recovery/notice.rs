@@ -1,7 +1,8 @@
 //! Telling a fenced node's watchdog of the fence.
 //!
 //! The node may be paused or hung, and so not learn of it. Its watchdog then sees that its requests keep no pages in
-//! the kernel. A watchdog that cannot be heard is not waited for.
+//! the kernel. A watchdog that cannot be heard is not waited for. One that is dropping pages which no pin protects is, however long
+//! that takes: it grows with the processes that have mapped them, which the node cannot count.
 
 use std::time::Duration;
 
@@ -9,11 +10,10 @@ use allmend_env::{Instant, now, sleep, timeout};
 use allmend_format::slot::WatchdogContact;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::liveness::lingering::call_watchdog;
+use crate::liveness::lingering::{ANSWER_MAX, TRUSTED_FOR, call_watchdog};
 use crate::liveness::registrant::Registrant;
 
-/// How long a watchdog has for an answer, and for the work.
-const ANSWER_MAX: Duration = Duration::from_millis(100);
+/// How long a watchdog has for its work.
 const WORK_MAX: Duration = Duration::from_secs(1);
 
 /// The same while it is [`Readiness::HeldUp`], for which a successor may have to start.
@@ -30,6 +30,8 @@ pub enum Readiness {
     Ready = 1,
     /// Pages lie behind busy ones, and will go once somebody reads the node's requests.
     HeldUp = 2,
+    /// Pages that no pin protects are on their way out. An earlier release takes this for [`Self::AtWork`].
+    Dropping = 3,
 }
 
 /// What is sent to the watchdog that has this `token`.
@@ -37,8 +39,8 @@ pub fn notice_of_fence(token: [u8; 16]) -> [u8; 16] {
     token.map(|byte| !byte)
 }
 
-/// Tells `watchdog` once. If it answers, this says how long it has for what is left to do.
-pub(crate) async fn ask(me: &Registrant, watchdog: WatchdogContact) -> Option<Duration> {
+/// Tells `watchdog` once, and returns its answer.
+pub(crate) async fn ask(me: &Registrant, watchdog: WatchdogContact) -> Option<Readiness> {
     let ask = async {
         let mut stream = call_watchdog(me, watchdog.address).await?;
         stream.write_all(&notice_of_fence(watchdog.token)).await.ok()?;
@@ -46,10 +48,11 @@ pub(crate) async fn ask(me: &Registrant, watchdog: WatchdogContact) -> Option<Du
         _ = stream.take(2).read_to_end(&mut answer).await;
         Some(match answer[..] {
             // An earlier release's watchdog without a successor answers only that the pages are gone.
-            [_, _] => Duration::ZERO,
-            [byte] if byte == Readiness::Ready as u8 => Duration::ZERO,
-            [byte] if byte == Readiness::HeldUp as u8 => HELD_UP_MAX,
-            _ => WORK_MAX,
+            [_, _] => Readiness::Ready,
+            [byte] if byte == Readiness::Ready as u8 => Readiness::Ready,
+            [byte] if byte == Readiness::HeldUp as u8 => Readiness::HeldUp,
+            [byte] if byte == Readiness::Dropping as u8 => Readiness::Dropping,
+            _ => Readiness::AtWork,
         })
     };
     timeout(ANSWER_MAX, ask).await.ok()?
@@ -57,12 +60,15 @@ pub(crate) async fn ask(me: &Registrant, watchdog: WatchdogContact) -> Option<Du
 
 /// Returns once `watchdog` has acted on the fence. The node's lease is waited for until `lease_out` in any case.
 pub(crate) async fn tell(me: &Registrant, watchdog: WatchdogContact, lease_out: Instant) {
-    let began = lease_out.max(now());
+    let (mut began, mut trusted_until) = (lease_out.max(now()), Instant::ZERO);
     loop {
         match ask(me, watchdog).await {
-            Some(Duration::ZERO) => return,
-            Some(patience) if now() < began + patience => {}
+            Some(Readiness::Ready) => return,
+            Some(Readiness::Dropping) => (began, trusted_until) = (began.max(now()), now() + TRUSTED_FOR),
+            Some(Readiness::AtWork) if now() < began + WORK_MAX => {}
+            Some(Readiness::HeldUp) if now() < began + HELD_UP_MAX => {}
             None if now() + ANSWER_MAX + PAUSE < lease_out => {}
+            _ if now() < trusted_until => {}
             _ => return,
         }
         sleep(PAUSE).await;

@@ -6,16 +6,16 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_cluster::Standing::Void;
-use allmend_cluster::Timing;
+use allmend_cluster::Standing::{Expired, Void};
+use allmend_cluster::{Readiness, Timing, notice_of_fence, question_of_pages};
 use allmend_disk::Faults;
 use allmend_env::net::Listener;
 use allmend_env::sim::{self, Host};
-use allmend_env::{random, sleep};
+use allmend_env::{random, sleep, timeout};
 use allmend_format::NodeId;
 use allmend_format::slot::WatchdogContact;
 use allmend_format::view::LINGERING_MAX;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::farm::{Farm, ms, pick, simulate, until};
 
@@ -133,6 +133,80 @@ fn only_the_word_of_its_own_watchdog_ends_the_lingering_sooner() {
         until("its pages are gone", || !lingers(&farm, dead)).await;
         assert!((ms(3000)..ms(3200)).contains(&(sim::elapsed() - began)));
     });
+}
+
+/// Kills node 2, which has stated a drop `time`. Its watchdog `takes` so long, and answers the notice of the fence `meanwhile` so.
+/// It misses the second half of every second. Returns the node, and when the pages go.
+async fn die_slowly(
+    farm: &Farm,
+    time: Duration,
+    takes: Duration,
+    meanwhile: Readiness,
+) -> (NodeId, Duration) {
+    let contact = WatchdogContact { address: SocketAddr::new(farm.node(2).ip(), 99), token: [7; _] };
+    farm.node(2).set_watchdog(contact);
+    sleep(ms(300)).await;
+    let (dead, began) = (map_pages(farm, 2, time).await, sim::elapsed());
+    farm.host(2).kill();
+    farm.host(2).spawn(async move {
+        let listener = Listener::bind(contact.address).await.unwrap();
+        loop {
+            let ((mut asker, _), mut words) = (listener.accept().await, [0; 16]);
+            _ = timeout(ms(5), asker.read_exact(&mut words)).await;
+            let since = sim::elapsed() - began;
+            if since > ms(1000) && since.subsec_millis() >= 500 {
+                sleep(ms(500)).await;
+            }
+            let are_gone = sim::elapsed() >= began + takes;
+            _ = if words == notice_of_fence(contact.token) {
+                asker.write_all(&[if are_gone { Readiness::Ready } else { meanwhile } as u8]).await
+            } else if words == question_of_pages(contact.token) {
+                asker.write_all(&[(!are_gone).into()]).await
+            } else {
+                asker.write_all(if are_gone { &contact.token } else { &[] }).await
+            };
+        }
+    });
+    (dead, began + takes)
+}
+
+#[test]
+fn a_node_keeps_its_locks_for_as_long_as_its_watchdog_is_dropping_pages_without_a_pin() {
+    simulate(4, async || {
+        let farm = Farm::start(3, 3).await;
+        let (dead, gone_at) = die_slowly(&farm, Duration::ZERO, ms(15_000), Readiness::Dropping).await;
+        until("it expires", || farm.node(0).view().standing(dead).is_none_or(|it| it == Expired)).await;
+        assert!((gone_at..gone_at + ms(1000)).contains(&sim::elapsed()));
+    });
+}
+
+#[test]
+fn a_node_lingers_for_as_long_as_its_watchdog_is_dropping_pinned_pages() {
+    // The second is recovered only when the time that it has stated is over.
+    for meanwhile in [Readiness::Ready, Readiness::AtWork] {
+        simulate(4, async || {
+            let farm = Farm::start(3, 3).await;
+            let (dead, gone_at) = die_slowly(&farm, ms(60), ms(25_000), meanwhile).await;
+            assert!(until("it is gone", || farm.all_see(dead, None)).await < ms(2500));
+            until("its pages are gone", || !lingers(&farm, dead)).await;
+            assert!((gone_at..gone_at + ms(1000)).contains(&sim::elapsed()));
+        });
+    }
+}
+
+#[test]
+fn a_watchdog_that_falls_silent_at_its_work_is_not_waited_for() {
+    for (time, meanwhile) in [(Duration::ZERO, Readiness::Dropping), (ms(60), Readiness::Ready)] {
+        simulate(4, async || {
+            let farm = Farm::start(3, 3).await;
+            let (dead, _) = die_slowly(&farm, time, Duration::from_secs(600), meanwhile).await;
+            sleep(ms(5000)).await;
+            farm.host(2).power_off();
+            assert!(
+                until("it is gone", || farm.all_see(dead, None) && !lingers(&farm, dead)).await < ms(3000)
+            );
+        });
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A second process, which does for the kernel what a dead or paused node cannot.
 //!
 //! **When the lease ends, it shuts the read [`gate`] and drops the pages of open files.** A mapping or a `splice` checks no
-//! timeout, and would show them for ever. It tells other nodes that ask when they are all gone. If a fenced node's
+//! timeout, and would show them for ever. It tells other nodes that ask whether they are going or gone. If a fenced node's
 //! requests keep some there, it fails those, or kills the node so that a successor gets them. If `umount -f` has come first, the
 //! [`evictor`] sees to them.
 //!
@@ -151,6 +151,7 @@ impl Watchdog {
             last_lease_end: Default::default(),
             are_pages_gone: false.into(),
             held_up_since: None.into(),
+            are_going: Default::default(),
             punctuality: Default::default(),
         };
         // SAFETY: the child makes only async-signal-safe calls and never returns.

@@ -12,7 +12,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use std::{mem, ptr, thread};
 
-use allmend_cluster::{Readiness, Timing, notice_of_fence, question_of_life, question_of_work};
+use allmend_cluster::{
+    Readiness, Timing, notice_of_fence, question_of_life, question_of_pages, question_of_work,
+};
 use allmend_env::{Instant, now};
 use allmend_fuse::protocol::abi::NodeId;
 use allmend_fuse::tables::Field;
@@ -29,10 +31,10 @@ use crate::watchdog::messages::Messenger;
 use crate::watchdog::relief::{Punctuality, Relief};
 use crate::watchdog::sweep::{STEP, Sweep};
 
-/// Those that cannot be dirty come first, since the others can use up the sweepers.
 const WITH_PAGES: &[List] = &[List::Clean, List::Pinned, List::Writable];
 
-/// The same, by the two times that [`Punctuality`] allows them.
+/// The same, by what waits for them: the node's recovery, or only changes to their files. [`Punctuality`] allows each a time.
+/// Those that cannot be dirty come first, since the others can use up the sweepers.
 const BY_DEADLINE: [&[List]; 2] = [&[List::Clean, List::Writable], &[List::Pinned]];
 
 /// How often the board is looked at while the node has no lease, once its pages are gone.
@@ -87,6 +89,8 @@ pub struct Watch<'a> {
     pub are_pages_gone: Cell<bool>,
     /// Since when pages may have lain behind busy ones.
     pub held_up_since: Cell<Option<Instant>>,
+    /// Whether those of each part of [`BY_DEADLINE`] are still on their way out.
+    pub are_going: Cell<[bool; 2]>,
     pub punctuality: Punctuality,
 }
 
@@ -127,7 +131,7 @@ impl Watch<'_> {
             if is_relieved {
                 self.close_gate();
                 // The successor has dropped the pages.
-                self.stay_behind(&Sweep::new(self.notices, &[], &|_| true, &|| -1));
+                self.stay_behind(&[]);
                 // SAFETY: it ends the process.
                 unsafe { libc::_exit(0) }
             }
@@ -233,6 +237,7 @@ impl Watch<'_> {
             if now() < end {
                 self.held_up_since.set(None);
                 self.are_pages_gone.set(false);
+                self.are_going.set([false; _]);
                 self.answer_with(false, false);
                 self.alarm.sleep(self.listener.map(|(listener, _)| listener));
                 // Whoever has called has yet to say what for.
@@ -262,6 +267,7 @@ impl Watch<'_> {
             if let Some(relief) = self.relief.filter(|_| self.notices.lease_end() == end) {
                 self.punctuality.note_pages(relief.header, left);
             }
+            self.are_going.set(sweeps.each_ref().map(|it| !it.is_at_rest() && !self.kernel.has_ended()));
             self.answer_with(are_gone, has_looked);
             let is_at_rest = sweeps.iter().all(|sweep| sweep.is_done() || sweep.asleep_for() > Timing::LEASE);
             pause = if is_at_rest { SILENT_POLL } else { STEP };
@@ -364,13 +370,12 @@ impl Watch<'_> {
             }
             is_heard
         };
-        let mut sweeps = [
-            Sweep::new(notices, WITH_PAGES, &drop_pages, &fork),
-            Sweep::new(notices, &[List::Open], &hide_end, &fork),
-        ];
+        let [unpinned, pinned] = BY_DEADLINE.map(|lists| Sweep::new(notices, lists, &drop_pages, &fork));
+        let mut sweeps = [unpinned, pinned, Sweep::new(notices, &[List::Open], &hide_end, &fork)];
         self.complete(&mut sweeps, has_all_requests);
-        let [pages, ends] = &sweeps;
-        if !pages.is_done() {
+        self.are_going.set([false; _]);
+        let [pages @ .., ends] = &sweeps;
+        if !pages.iter().all(Sweep::is_done) {
             self.evict_if_unheard();
         }
         let refusing = match self.gate.get() {
@@ -385,7 +390,7 @@ impl Watch<'_> {
         }
         let until = now() + refusing;
         while now() < until && kernel.refuse_requests(SILENT_POLL) {
-            self.answer(pages.is_done());
+            self.answer(pages);
         }
         _ = rustix::io::write(self.abort, b"1");
         self.stay_behind(pages);
@@ -413,8 +418,8 @@ impl Watch<'_> {
         child > 0
     }
 
-    /// Fails requests until the `sweeps` are done, or have begun every file and are stuck. The first drops the pages.
-    fn complete(&self, sweeps: &mut [Sweep; 2], has_all_requests: bool) {
+    /// Fails requests until the `sweeps` are done, or have begun every file and are stuck. The first two drop the pages.
+    fn complete(&self, sweeps: &mut [Sweep; 3], has_all_requests: bool) {
         let is_over = |sweep: &Sweep| {
             sweep.is_done()
                 || sweep.asleep_for() >= STUCK_AFTER
@@ -433,7 +438,9 @@ impl Watch<'_> {
             if !self.kernel.refuse_requests(STEP) {
                 return;
             }
-            self.answer(sweeps[0].is_done());
+            let [pages @ .., _] = &*sweeps;
+            self.are_going.set(pages.each_ref().map(|it| !it.is_done() && it.asleep_for() < STUCK_AFTER));
+            self.answer(pages);
         }
     }
 
@@ -441,7 +448,7 @@ impl Watch<'_> {
     ///
     /// It tells a recoverer that has yet to ask. And if some file's end could not be hidden, it keeps the gate shut and fails
     /// the reads, for as long as the kernel has the file system.
-    fn stay_behind(&self, pages: &Sweep) {
+    fn stay_behind(&self, pages: &[Sweep]) {
         let until = now() + Timing::DROP_TIME_MAX;
         let is_needed = || {
             self.gate.get().is_some_and(Gate::is_needed)
@@ -454,22 +461,23 @@ impl Watch<'_> {
             _ = rustix::process::chdir(c"/");
             self.gate.get().inspect(|gate| gate.deny_taken_reads());
             while is_needed() && await_signal(&[libc::SIGTERM], SILENT_POLL).is_none() {
-                self.answer(pages.is_done());
+                self.answer(pages);
                 self.gate.get().inspect(|gate| gate.deny_reads());
             }
         }
     }
 
-    /// Tells those who are asking whether the pages `are_gone`.
-    fn answer(&self, are_gone: bool) {
-        self.answer_with(are_gone, true);
+    /// Tells those who are asking whether the sweeps of the `pages` are done.
+    fn answer(&self, pages: &[Sweep]) {
+        self.answer_with(pages.iter().all(Sweep::is_done), true);
     }
 
-    /// The same, and tells one who reports a fence whether all else `is_done` that the fence calls for.
+    /// Tells them whether the pages `are_gone`, and one who reports a fence whether all else `is_done` that the fence calls for.
     fn answer_with(&self, are_gone: bool, is_done: bool) {
         let Some((listener, token)) = self.listener else { return };
         let readiness = match self.held_up_since.get() {
             Some(_) if !are_gone => Readiness::HeldUp,
+            _ if self.are_going.get()[0] => Readiness::Dropping,
             _ if is_done && (self.relief.is_none() || self.lost_at.get().is_some()) => Readiness::Ready,
             _ => Readiness::AtWork,
         };
@@ -483,6 +491,8 @@ impl Watch<'_> {
             } else if words == Some(question_of_work(token)) {
                 let time = lives().then(|| processor_time_ms(self.node as u32)).flatten();
                 _ = asker.write_all(&time.unwrap_or_default().to_le_bytes());
+            } else if words == Some(question_of_pages(token)) {
+                _ = asker.write_all(&[self.are_going.get().contains(&true).into()]);
             } else if words == Some(notice_of_fence(token)) {
                 self.lost_at.update(|since| since.or(Some(now())));
                 _ = asker.write_all(&[readiness as u8]);
