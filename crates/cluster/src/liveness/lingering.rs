@@ -39,12 +39,21 @@ pub fn question_of_pages(token: [u8; 16]) -> [u8; 16] {
 }
 
 /// Lists `dead` as lingering if its last heartbeat, which was first `seen` then, has `terms` that call for it. It is
-/// fenced and its lease is out, but it has not expired yet.
-pub(crate) async fn begin(me: &Registrant, dead: NodeId, terms: Terms, seen: Instant) -> Result<()> {
+/// fenced and its lease is out, but it has not expired yet. If its watchdog `is_heard`, that gets the time to speak.
+pub(crate) async fn begin(
+    me: &Registrant,
+    dead: NodeId,
+    terms: Terms,
+    seen: Instant,
+    is_heard: bool,
+) -> Result<()> {
     if terms.drop_ms == 0 {
         return Ok(());
     }
     let mut gone_at = seen + with_margin(lease_of(terms) + drop_time_of(terms));
+    if is_heard {
+        gone_at = gone_at.max(now() + TRUSTED_FOR);
+    }
     let is_due = |roster: &Roster| !roster.is_over(dead) && !roster.head.lingering.contains(&dead);
     let list = |roster: &mut Roster| {
         if is_due(roster) && roster.head.has_room_for(1) {

@@ -33,9 +33,10 @@ pub(crate) async fn wait_out(me: &Registrant, fenced: &Fenced, mut silence: Sile
         _ => Terms::default(),
     };
     let lease_out = silence.first_seen() + with_margin(lease_of(terms));
+    let mut is_heard = false;
     let count_out = async {
         if let Some(watchdog) = terms.watchdog {
-            super::notice::tell(me, watchdog, lease_out).await;
+            is_heard = super::notice::tell(me, watchdog, lease_out).await;
         }
         sleep_until(lease_out).await;
     };
@@ -45,5 +46,5 @@ pub(crate) async fn wait_out(me: &Registrant, fenced: &Fenced, mut silence: Sile
         () = me.views.wait_for(|roster| roster.is_over(fenced.node())) => {}
         () = count_out => {}
     }
-    lingering::begin(me, fenced.node(), terms, silence.first_seen()).await
+    lingering::begin(me, fenced.node(), terms, silence.first_seen(), is_heard).await
 }

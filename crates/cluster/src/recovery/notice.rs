@@ -59,17 +59,19 @@ pub(crate) async fn ask(me: &Registrant, watchdog: WatchdogContact) -> Option<Re
 }
 
 /// Returns once `watchdog` has acted on the fence. The node's lease is waited for until `lease_out` in any case.
-pub(crate) async fn tell(me: &Registrant, watchdog: WatchdogContact, lease_out: Instant) {
+/// False if it was never heard.
+pub(crate) async fn tell(me: &Registrant, watchdog: WatchdogContact, lease_out: Instant) -> bool {
+    let mut is_heard = false;
     let (mut began, mut trusted_until) = (lease_out.max(now()), Instant::ZERO);
     loop {
-        match ask(me, watchdog).await {
-            Some(Readiness::Ready) => return,
+        match ask(me, watchdog).await.inspect(|_| is_heard = true) {
+            Some(Readiness::Ready) => return true,
             Some(Readiness::Dropping) => (began, trusted_until) = (began.max(now()), now() + TRUSTED_FOR),
             Some(Readiness::AtWork) if now() < began + WORK_MAX => {}
             Some(Readiness::HeldUp) if now() < began + HELD_UP_MAX => {}
             None if now() + ANSWER_MAX + PAUSE < lease_out => {}
             _ if now() < trusted_until => {}
-            _ => return,
+            _ => return is_heard,
         }
         sleep(PAUSE).await;
     }
