@@ -49,6 +49,7 @@ pub struct Notices {
     pub loans: crate::callers::priority::Loans,
     lease_end_nanos: AtomicU64,
     last_lease_end_nanos: AtomicU64,
+    renewals: AtomicU64,
     has_many_pages: AtomicBool,
     last_request: AtomicU64,
     callers_kept_until_nanos: AtomicU64,
@@ -88,6 +89,11 @@ impl Board {
             self.notices.last_lease_end_nanos.store(end.as_nanos(), SeqCst);
         }
         self.notices.lease_end_nanos.store(end.as_nanos(), SeqCst);
+    }
+
+    /// Says that another heartbeat has succeeded.
+    pub fn note_renewal(&self) {
+        self.notices.renewals.fetch_add(1, SeqCst);
     }
 
     /// Notes the number of a request that the node has read.
@@ -148,6 +154,10 @@ impl Notices {
     /// For the watchdog of a node that has ended.
     pub fn end_lease(&self) {
         self.lease_end_nanos.store(0, SeqCst);
+    }
+
+    pub fn renewals(&self) -> u64 {
+        self.renewals.load(SeqCst)
     }
 
     pub fn last_request(&self) -> u64 {

@@ -8,7 +8,7 @@
 //! **While the node is silent, it lets the last unmount through,** which on a block device would wait for the node.
 //!
 //! **If the mount outlives its node,** it goes on with those two until a successor serves (`relief`).
-//! It kills a node that has been fenced and hangs.
+//! It kills a node that has been fenced or has handed over, and hangs.
 //!
 //! **When the node ends** otherwise, it does the same, and raises those files' sizes. So a `splice` sends a request, and fails, where
 //! it would find an end that other nodes have since moved. A seek that the node has answered is first left to read the
@@ -30,6 +30,7 @@ pub mod evictor;
 pub mod gate;
 mod leases;
 mod locker;
+mod loss;
 pub mod messages;
 mod process;
 mod relief;
@@ -82,8 +83,13 @@ impl Watchdog {
     ) -> io::Result<Self> {
         let (abort, alarm) = (open_abort_file(connection)?, Rc::new(Alarm::new()?));
         let (told, timer, rejoins) = (Rc::downgrade(board), alarm.clone(), relief.is_some());
+        let latest = Cell::new(Instant::ZERO);
         cluster.on_lease_end(move |end, drop_time| {
             let Some(board) = told.upgrade() else { return };
+            if end > latest.get() {
+                latest.set(end);
+                board.note_renewal();
+            }
             // A heartbeat from before a pause gives a lease that is over already. No page is filled under it, so it must not
             // undo the evidence that they went in time.
             let end = if rejoins && end <= now() { end.min(board.notices().lease_end()) } else { end };
@@ -147,7 +153,7 @@ impl Watchdog {
             oldest_kernel: self.oldest_kernel,
             can_await_lock: crate::device::habits::seen().notifications_await_lock,
             relief,
-            lost_at: None.into(),
+            loss: Default::default(),
             last_lease_end: Default::default(),
             are_pages_gone: false.into(),
             held_up_since: None.into(),

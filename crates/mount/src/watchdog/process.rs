@@ -27,6 +27,7 @@ use crate::watchdog::alarm::{Alarm, await_signal, died, has_ended};
 use crate::watchdog::combing::Combers;
 use crate::watchdog::evictor;
 use crate::watchdog::gate::Gate;
+use crate::watchdog::loss::Loss;
 use crate::watchdog::messages::Messenger;
 use crate::watchdog::relief::{Punctuality, Relief};
 use crate::watchdog::sweep::{STEP, Sweep};
@@ -81,8 +82,7 @@ pub struct Watch<'a> {
     pub can_await_lock: bool,
     /// Set if the mount is to outlive the node.
     pub relief: Option<Relief<'a>>,
-    /// When the node was found to have been fenced, or such a node to have ended.
-    pub lost_at: Cell<Option<Instant>>,
+    pub loss: Loss,
     /// When the lease of a node that has ended would have run out.
     pub last_lease_end: Cell<Instant>,
     /// Whether all pages have been dropped since the node last had a lease.
@@ -110,7 +110,7 @@ impl Watch<'_> {
         let was_killed = self.watch_lease(|pause| {
             let_unmount_through();
             match self.relief {
-                Some(_) => self.end_hung_node(),
+                Some(relief) => self.end_hung_node(relief),
                 None => self.fail_requests_that_keep_pages(&tried_from),
             }
             // SAFETY: a plain system call.
@@ -123,7 +123,7 @@ impl Watch<'_> {
         self.notices.end_lease();
         self.notices.loans.end_all();
         if let Some(relief) = self.relief.filter(|_| was_killed) {
-            self.lost_at.set(Some(now()));
+            self.loss.note(self.notices);
             let is_relieved = self.watch_lease(|pause| {
                 let_unmount_through();
                 relief.wait(self.node, self.notices, &self.punctuality, pause)
@@ -148,7 +148,7 @@ impl Watch<'_> {
 
     /// Whether the node has been fenced, and its requests keep pages in the kernel.
     fn keeps_pages(&self) -> bool {
-        self.lost_at.get().is_some()
+        self.loss.since(self.notices).is_some()
             && self.held_up_since.get().is_some_and(|since| since.elapsed() > COMBING_MAX)
     }
 
@@ -168,9 +168,13 @@ impl Watch<'_> {
         start
     }
 
-    /// A fenced node can only end. One that is stopped would not, and would keep its successor away.
-    fn end_hung_node(&self) {
-        let Some(since) = self.lost_at.get() else { return };
+    /// A node that has been fenced or has handed over can only end. One that is stopped would not, and would keep its successor away.
+    fn end_hung_node(&self, relief: Relief) {
+        // Nobody fences one that has left the view, or was alone in it.
+        if relief.has_handed_over(self.node) && self.notices.lease_end() <= now() {
+            self.loss.note(self.notices);
+        }
+        let Some(since) = self.loss.since(self.notices) else { return };
         if (self.keeps_pages() || is_stopped(self.node as u32) || since.elapsed() > ENDING_MAX)
             && self.notices.lease_end() <= now()
             && let Some(node) = rustix::process::getppid().filter(|it| it.as_raw_pid() == self.node)
@@ -308,7 +312,7 @@ impl Watch<'_> {
         let is_over = |sweep: &Sweep| sweep.is_done() || is_passed && !sweep.has_files_waiting();
         let is_held_up = !sweeps.iter().all(is_over);
         self.held_up_since.update(|since| is_held_up.then(|| since.unwrap_or_else(now)));
-        if self.lost_at.get().is_some() {
+        if self.loss.since(self.notices).is_some() {
             sweeps
                 .iter_mut()
                 .filter(|it| !it.is_done() && it.has_files_waiting())
@@ -478,14 +482,16 @@ impl Watch<'_> {
         let readiness = match self.held_up_since.get() {
             Some(_) if !are_gone => Readiness::HeldUp,
             _ if self.are_going.get()[0] => Readiness::Dropping,
-            _ if is_done && (self.relief.is_none() || self.lost_at.get().is_some()) => Readiness::Ready,
+            _ if is_done && (self.relief.is_none() || self.loss.since(self.notices).is_some()) => {
+                Readiness::Ready
+            }
             _ => Readiness::AtWork,
         };
         let until = now() + STEP;
         for mut asker in listener.incoming().map_while(Result::ok).take(ANSWERS_AT_ONCE) {
             let words = hear(&mut asker, until);
             let is_parent = || rustix::process::getppid().is_some_and(|it| it.as_raw_pid() == self.node);
-            let lives = || is_parent() && self.lost_at.get().is_none();
+            let lives = || is_parent() && self.loss.since(self.notices).is_none();
             if words == Some(question_of_life(token)) {
                 _ = asker.write_all(&[(lives() && !is_stopped(self.node as u32)).into()]);
             } else if words == Some(question_of_work(token)) {
@@ -494,7 +500,7 @@ impl Watch<'_> {
             } else if words == Some(question_of_pages(token)) {
                 _ = asker.write_all(&[self.are_going.get().contains(&true).into()]);
             } else if words == Some(notice_of_fence(token)) {
-                self.lost_at.update(|since| since.or(Some(now())));
+                self.loss.note(self.notices);
                 _ = asker.write_all(&[readiness as u8]);
             } else {
                 self.has_answered.set(are_gone && asker.write_all(&token).is_ok());

@@ -23,6 +23,11 @@ pub struct Relief<'a> {
 }
 
 impl Relief<'_> {
+    /// Whether `node` has served, and has left everything to a successor.
+    pub(super) fn has_handed_over(self, node: i32) -> bool {
+        self.header.get(Field::Server) == node as u64 && self.header.get(Field::IsOrderly) != 0
+    }
+
     /// Says that `node` has ended, and waits for up to `pause`. True once this watchdog is not in charge, and false once
     /// no successor will come.
     pub(super) fn wait(
