@@ -135,6 +135,22 @@ fn a_reloaded_node_can_go_back_to_the_previous_release() {
     rig.finish();
 }
 
+#[test]
+fn the_previous_release_refuses_a_mount_that_this_one_has_begun_and_its_mappings_go_on() {
+    let (Some(rig), Some(old)) = (farm_of(PREVIOUS), release(PREVIOUS)) else { return };
+    rig.node(0).leave();
+    install(&rig, 0, env!("CARGO_BIN_EXE_allmend").as_ref());
+    let mount = rig.spawn(0, |command| use_release(command, &program_of(&rig, 0)));
+    mount.wait_until_mounted();
+    install(&rig, 0, &old);
+    rig.run(["mount", &rig.url(), mount.root().to_str().unwrap(), "--rejoin", "--reload"])
+        .expect_refusal("did not start");
+    assert!(mount.log().contains("unmount it first"));
+    let script = "put('texture'); say(mmap.mmap(os.open('texture', os.O_RDONLY), 0, mmap.MAP_SHARED, mmap.PROT_READ)[:])";
+    rig.start_job(0, script).expect(&["b'job'"]);
+    rig.finish();
+}
+
 /// Kills the process of `node`, and waits for its successor.
 fn kill(rig: &Rig, node: usize) {
     let mount = rig.node(node);

@@ -140,6 +140,9 @@ impl Session {
             let gate = watchdog.gate.iter().map(|gate| gate.0.as_fd());
             let descriptors = Vec::from_iter([device.as_fd()].into_iter().chain(gate));
             link.keep_tables((&adapter, &device), &mountpoint, None, options).await?;
+            if features.caches_reads {
+                link.relief().header.require_cached_reads();
+            }
             link.has_mounted(&adapter, &mountpoint, &first_request, options, &descriptors).await?;
             link.begin_serving(&adapter);
         }

@@ -21,6 +21,9 @@ use crate::kernel::OPEN_MAX;
 
 const LAYOUT: u64 = u64::from_be_bytes(*b"allmend2");
 
+/// The same, for a mount whose kernel caches reads. Release 0.2.0 would refuse all its shared mappings.
+const LAYOUT_WITH_CACHED_READS: u64 = u64::from_be_bytes(*b"allmend3");
+
 const HEADER_WORDS: usize = 512;
 
 /// Where the header has the count of each table's records that have ever been used.
@@ -123,6 +126,11 @@ impl Header {
         self.0[field as usize].store(value, Release);
     }
 
+    /// For the first node of a mount that caches reads. No release that cannot serve those takes it over then.
+    pub fn require_cached_reads(self) {
+        self.set(Field::Layout, LAYOUT_WITH_CACHED_READS);
+    }
+
     /// For a word that two processes change.
     pub fn word(self, field: Field) -> &'static AtomicU64 {
         &self.0[field as usize]
@@ -199,7 +207,8 @@ impl Tables {
         if header.get(Field::Layout) == 0 {
             header.set(Field::Layout, LAYOUT);
         }
-        (header.get(Field::Layout) == LAYOUT && Self::shrink_of(memory).is_some()).then_some(header)
+        let is_known = [LAYOUT, LAYOUT_WITH_CACHED_READS].contains(&header.get(Field::Layout));
+        (is_known && Self::shrink_of(memory).is_some()).then_some(header)
     }
 
     /// The tables in `memory`, which no other process may change from now on. `None` as for [`Tables::header_of`].
