@@ -6,7 +6,7 @@ use std::os::unix::fs::{MetadataExt, symlink};
 use rustix::process::{Pid, kill_process};
 
 use super::rig::{Fault, Rig, mounts, node_of};
-use crate::common::{Farm, Setup, Signal, use_release, wait_for, wait_until};
+use crate::common::{Farm, Mapping, Setup, Signal, use_release, wait_for, wait_until};
 
 const READER: &str =
     "put('file'); fd = os.open('file', os.O_RDONLY); pause(); attempt('read', lambda: os.read(fd, 9))";
@@ -122,6 +122,66 @@ fn a_node_that_is_stopped_and_fenced_gets_a_successor_without_being_continued() 
     rig.put("scene", "new");
     wait_until("the successor", || mounts(&mount) == 2);
     job.expect(&["b'new'"]);
+    rig.finish();
+}
+
+#[test]
+fn so_does_a_lone_node_that_is_stopped_as_it_leaves_in_a_reload() {
+    let rig = Rig(Farm::with(1, Setup { mount_options: vec!["--rejoin"], ..Setup::default() }));
+    let (job, mount) = (rig.job(READER), rig.node(0));
+    let node = node_of(&mount);
+    rig.set_failpoints("cluster.leave.before_unregister hang");
+    mount.set_later_failpoints("");
+    mount.signal(Signal::HUP);
+    wait_until("the leave", || mounts(&mount) == 2 || mount.log().contains("failpoint cluster.leave"));
+    _ = kill_process(node, Signal::STOP);
+    wait_until("the successor", || mounts(&mount) == 2);
+    job.expect(&["read: b'job'"]);
+    rig.finish();
+}
+
+#[test]
+fn a_lone_node_is_taken_over_under_another_name_and_keeps_its_locks() {
+    let rig = Rig(Farm::with(1, Setup { mount_options: vec!["--rejoin"], ..Setup::default() }));
+    let (job, old) = (rig.job(LOCKER), rig.node(0));
+    rig.spawn_as(0, "renamed", "", |_| {}).wait_until_mounted();
+    assert!(old.wait().success());
+    job.expect(&["done"]);
+    assert!(!rig.mount(1).log().contains("to be reloaded") && !rig.node(0).log().contains("to be reloaded"));
+    rig.finish();
+}
+
+#[test]
+fn the_fence_of_a_nodes_copy_in_a_snapshot_of_the_disk_does_not_cost_it_its_life() {
+    let setup = || Setup { mount_options: vec!["--rejoin"], ..Setup::default() };
+    let (rig, backup) = (Rig(Farm::with(1, setup())), Farm::unformatted(setup()));
+    let mount = rig.node(0);
+    let after_heartbeats = || {
+        let before = mount.counter("/cluster/heartbeats");
+        wait_until("some heartbeats", || mount.counter("/cluster/heartbeats") >= before + 4);
+    };
+    rig.shell("echo pixels >0/texture");
+    after_heartbeats();
+    backup.disk().terminate();
+    rig.disk().pause();
+    rig.shell(&format!(
+        "cd ..; cp --sparse=always disk/stripe-* disk/reservations {}/disk",
+        backup.dir().display()
+    ));
+    rig.disk().resume();
+    backup.start_disk();
+    backup.mount(1).leave();
+    after_heartbeats();
+
+    let (node, pages) =
+        (node_of(&mount), Mapping::new(&fs::File::open(rig.path(0, "texture")).unwrap(), 1, false));
+    wait_until("a page", || pages.get(0) == b'p' && pages.is_cached(0));
+    kill_process(node, Signal::STOP).unwrap();
+    wait_until("the watchdog's work", || !pages.is_cached(0));
+    std::thread::sleep(std::time::Duration::from_millis(200));
+    _ = kill_process(node, Signal::CONT);
+    drop(pages);
+    assert_eq!((rig.shell("cat 0/texture"), mounts(&mount)), ("pixels\n".into(), 1));
     rig.finish();
 }
 

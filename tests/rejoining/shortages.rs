@@ -7,6 +7,7 @@ use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use super::jobs::{CHILD_WITH_ID, loser};
 use super::rig::{Fault, Rig, mounts, node_of};
+use crate::common::network::{address, disk_path};
 use crate::common::{Farm, Signal, wait_until};
 
 /// Runs `work` while `process` can have only descriptors below `limit`.
@@ -140,6 +141,28 @@ fn a_log_that_nobody_reads_holds_up_no_call_and_loses_no_line() {
         String::from_utf8_lossy(&log).contains(allmend_rig::MOUNTED)
     });
     farm.finish();
+}
+
+#[test]
+fn a_successor_that_waits_for_the_network_follows_its_machine_to_another_address() {
+    let rig = Rig::new(&[]);
+    let move_to = |own: &str| {
+        let route = format!("local {} dev lo table local src {own}", disk_path(0));
+        rig.shell(&format!("ip address add {own} dev lo; ip route replace {route}"))
+    };
+    rig.node(0).leave();
+    move_to("10.9.0.1");
+    let script = format!("exec bash -c 'exec \"${{@/#{}:0/0.0.0.0:0}}\"' bash \"$@\"", address(0));
+    let mount = rig.spawn(0, |command| in_shell(command, &script));
+    mount.wait_until_mounted();
+    let (own, others) = (["10.9.0.1".to_owned()], [address(1), address(2)]);
+    rig.cut(&[(&own, &others), (&others, &own)]);
+    mount.wait_for_log("waiting for the network");
+    move_to("10.9.0.2");
+    rig.shell("ip address del 10.9.0.1/32 dev lo");
+    wait_until("the successor", || mounts(&mount) > 1);
+    assert_eq!(rig.shell("echo frame >0/file; cat 1/file"), "frame\n");
+    rig.finish();
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use allmend_format::{Feature, Features, Protocols, Traits};
+use allmend_format::{Feature, Features, NodeId, Protocols, Traits};
 
 /// How to join.
 #[derive(Clone, Debug, Default)]
@@ -19,8 +19,10 @@ pub struct Config {
     pub protocols: Protocols,
     /// A successor will take this node's place if it is fenced. That makes a fence cheap, so the node asks for an early one.
     pub rejoins: bool,
-    /// It takes over a mount that a node of the same name has had.
+    /// It takes over a mount that another node has had, by default one of the same name.
     pub is_successor: bool,
+    /// That node, if it may have had another name.
+    pub predecessor: Option<NodeId>,
     /// The name that it shares with the nodes that may lose their power or their network together with it.
     pub rack: Option<String>,
     /// It will use its slot's ledger, and so takes a slot last in which that looks damaged.

@@ -99,6 +99,7 @@ impl Args {
             wait_for_peers(&disk, &superblock, &config.cluster).await?;
             link.await_turn(&options).await?;
             reached = Some(disk);
+            config.cluster.predecessor = link.last_beat().map(|beat| beat.node);
         }
         let heir = Heir::take(link, &options).await?;
         let join = async {
@@ -146,7 +147,7 @@ impl Args {
                 if has_been_put_back(link, &disk, &superblock).await {
                     return Err(allmend_cluster::Stopped::RolledBack.into());
                 }
-                wait_for_peers(&disk, &superblock, &config.cluster).await?;
+                wait_for_peers(&disk, &superblock, &config.cluster).await.map_err(VolumeError::Cluster)?;
                 disk
             }
         };

@@ -153,7 +153,7 @@ impl Claim<'_> {
         // A node that cannot stay must not claim a slot even briefly, or it would turn away others that join.
         check_protocols(self.me, self.protocols, &controls).await?;
         if !self.me.name.is_empty() {
-            let own = || controls.iter().filter(|(_, control)| control.name == self.me.name);
+            let own = || controls.iter().filter(|(_, control)| self.me.names().any(|it| *it == control.name));
             if let Some(node) = self.take_from_the_dead(own()).await? {
                 return Ok(node);
             }

@@ -1,7 +1,7 @@
 //! Keeping newcomers out while the only member's mount passes to a new process.
 //!
 //! Such a mount has a kernel, locks and open files, and no other node can keep those for it. So its node marks the view as a tool
-//! does that has the volume to itself, in a write that also finds it alone. **Only a successor of the same name joins past that
+//! does that has the volume to itself, in a write that also finds it alone. **Only its successor joins past that
 //! mark,** and it takes the mark away once it has taken over. No key is registered for it, so nobody has to be fenced.
 
 use std::time::Duration;
@@ -13,6 +13,7 @@ use allmend_format::{NodeId, Traits};
 
 use crate::Result;
 use crate::liveness::registrant::Registrant;
+use crate::sectors::slots::Reading;
 
 /// How long a newcomer waits. After that the mount counts as silent, and its successor finds that another has come in between.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -22,9 +23,26 @@ impl Registrant {
         ReservationKey::for_successor_of(&self.name)
     }
 
+    /// Lets this node pass for its `predecessor` too, whose mark and slot go by that one's name.
+    pub async fn learn_name_of(&self, predecessor: NodeId) {
+        if let Ok(control) = self.control(predecessor.slot, Reading::Hint).await
+            && control.generation == predecessor.generation.wrapping_add(control.tenant.is_none().into())
+        {
+            _ = self.former_name.set(control.name);
+        }
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        std::iter::once(&self.name).chain(self.former_name.get())
+    }
+
+    fn is_own(&self, mark: ReservationKey) -> bool {
+        self.names().any(|name| mark == ReservationKey::for_successor_of(name))
+    }
+
     /// Whether the view's `mark` is there for this one's sake.
     pub fn is_awaited_by(&self, mark: ReservationKey) -> bool {
-        self.is_successor.get() && mark == self.own_mark()
+        self.is_successor.get() && self.is_own(mark)
     }
 
     /// Makes `node`, which is this one, a member, unless somebody else has the volume.
@@ -42,12 +60,12 @@ impl Registrant {
             }
         };
         self.views.edit(mark).await?;
-        Ok(self.views.roster().head.exclusive == Some(self.own_mark()))
+        Ok(self.views.roster().head.exclusive.is_some_and(|mark| self.is_own(mark)))
     }
 
     /// Takes it away, if it is there.
     pub async fn let_newcomers_in(&self) -> Result<()> {
-        self.remove_mark(self.own_mark()).await
+        self.remove_mark(|mark| self.is_own(mark)).await
     }
 
     /// Returns once another's `mark` has gone.
@@ -62,10 +80,10 @@ impl Registrant {
             }
         }
         reached("no successor came for a node that was alone");
-        self.remove_mark(mark).await
+        self.remove_mark(|it| it == mark).await
     }
 
-    async fn remove_mark(&self, mark: ReservationKey) -> Result<()> {
-        self.views.edit(|roster| _ = roster.head.exclusive.take_if(|it| *it == mark)).await.map(drop)
+    async fn remove_mark(&self, is_meant: impl Fn(ReservationKey) -> bool) -> Result<()> {
+        self.views.edit(|roster| _ = roster.head.exclusive.take_if(|mark| is_meant(*mark))).await.map(drop)
     }
 }

@@ -1,6 +1,6 @@
 //! Calling the members as a visitor, and telling those that are cut off from those that are dead. This only reads the disk.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr};
@@ -14,7 +14,7 @@ use futures::future::join_all;
 
 use crate::liveness::terms::{lateness_of, patience_for};
 use crate::sectors::slots;
-use crate::{Result, Timing, Visit};
+use crate::{Error, Result, Timing, Visit};
 
 /// Of up to so many members, all are called.
 const ALL_MAX: usize = 96;
@@ -47,6 +47,8 @@ pub(super) struct Calls<'a> {
     source: IpAddr,
     /// The members that have not answered their last call.
     missed: RefCell<BTreeMap<NodeId, Standstill>>,
+    /// Whether a call has found that this machine does not have the source.
+    is_astray: Cell<bool>,
 }
 
 /// For how long a heartbeat has stood still, and for how long it must.
@@ -58,10 +60,10 @@ struct Standstill {
 
 impl<'a> Calls<'a> {
     pub fn new(disk: &'a Disk, superblock: &'a Superblock, timing: Timing, source: IpAddr) -> Self {
-        Self { disk, superblock, timing, source, missed: RefCell::default() }
+        Self { disk, superblock, timing, source, missed: RefCell::default(), is_astray: Cell::new(false) }
     }
 
-    /// Calls the members, but for any that `has_called` itself.
+    /// Calls the members, but for any that `has_called` itself. It fails if they cannot be called from this address.
     pub async fn round(&mut self, has_called: impl Fn(NodeId) -> bool) -> Result<Round> {
         let controls = slots::read_all(self.disk, self.superblock, Duration::ZERO).await?;
         let mut called = Vec::from_iter(controls.into_iter().filter_map(|(slot, control)| {
@@ -80,6 +82,10 @@ impl<'a> Calls<'a> {
             false => self.call(node, address).await,
         };
         let found = join_all(called.iter().map(find)).await;
+        if self.is_astray.take() {
+            let cause = "this machine does not have that address".to_owned();
+            return Err(Error::Listen { address: SocketAddr::new(self.source, 0), cause });
+        }
         let mut round = Round { members, answers: 0, dead: 0, cut_off: Vec::new() };
         for (member, found) in called.into_iter().zip(found) {
             match found {
@@ -103,6 +109,10 @@ impl<'a> Calls<'a> {
             let stream = net::connect(address, Some(source).filter(|ip| ip.is_ipv4() == address.is_ipv4()));
             let found = match stream.await {
                 Ok(stream) => Visit::begin(stream, superblock, node).await.ok().map(|_| Found::Answers),
+                Err(error) if error.kind() == ErrorKind::AddrNotAvailable => {
+                    self.is_astray.set(true);
+                    None
+                }
                 // From another machine that may be a firewall's word. On this one, it is the predecessor, which has ended.
                 Err(error) => (error.kind() == ErrorKind::ConnectionRefused && address.ip() == source)
                     .then_some(Found::Dead),

@@ -28,15 +28,20 @@ const HEAD_START: Duration = Duration::from_secs(3);
 
 /// Returns once no member that it calls goes on beating and fails to answer: at once if all answer, or if there are none.
 ///
-/// `disk` need not be registered, and stays as it is. The calls come from the address that `config` would listen on.
+/// `disk` need not be registered, and stays as it is. The calls come from the address that `config` would listen on, and it fails if the
+/// machine loses that.
 #[allmend_env::boxed]
 pub async fn wait_for_peers(disk: &Disk, superblock: &Superblock, config: &Config) -> Result<()> {
     let source =
         config.listen.map(|own| own.ip()).filter(|ip| !ip.is_unspecified()).unwrap_or(disk.local_ip());
     let mut calls = Calls::new(disk, superblock, config.timing, source);
     let (mut porch, mut porch_at, mut has_waited) = (None::<Porch>, now() + PORCH_AFTER, false);
-    loop {
-        let round = calls.round(|member| porch.as_ref().is_some_and(|it| it.was_called_by(member))).await?;
+    let outcome = loop {
+        let round =
+            match calls.round(|member| porch.as_ref().is_some_and(|it| it.was_called_by(member))).await {
+                Ok(round) => round,
+                Err(error) => break Err(error),
+            };
         let is_first = !std::mem::replace(&mut has_waited, true);
         let Some((node, address)) = round.cut_off.first() else {
             if is_first && round.answers == 0 && !porch::cards(disk, superblock).await.is_empty() {
@@ -44,7 +49,7 @@ pub async fn wait_for_peers(disk: &Disk, superblock: &Superblock, config: &Confi
                 sleep(HEAD_START).await;
                 continue;
             }
-            break;
+            break Ok(());
         };
         reached("a successor waited until it reached its peers");
         if is_first {
@@ -61,9 +66,9 @@ pub async fn wait_for_peers(disk: &Disk, superblock: &Superblock, config: &Confi
             }
             None => {}
         }
-    }
+    };
     if let Some(porch) = porch {
         porch.close().await;
     }
-    Ok(())
+    outcome
 }
