@@ -228,7 +228,6 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 [The known issues](../docs/known-issues.md), [the rare bugs](../tests/known-bugs/rare.md) or the entry itself says what is left of each.
 
-- [The watchdog's weight slows a farm on one machine by a third](bugs/the-watchdogs-weight-slowed-the-farm.md)
 - [Renames of directories queue for one turn](bugs/renames-of-directories-queue-for-one-turn.md)
 - [Overload outlasts the verdict](bugs/overload-outlasts-the-verdict.md)
 - [What was unreadable was taken for corrupt](bugs/unreadable-was-taken-for-corrupt.md)
@@ -450,6 +449,13 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A successor that was fenced while it took over did not end](bugs/a-fenced-successor-did-not-end.md)
 - [Before Linux 6.9 a takeover failed reads, and kept killed jobs waiting](bugs/old-kernels-lost-requests-in-a-takeover.md)
 - [A successor served a disk that had been put back to a snapshot](bugs/a-successor-served-a-disk-that-was-put-back.md)
+- [The watchdog's weight slowed a farm on one machine by a third](bugs/the-watchdogs-weight-slowed-the-farm.md)
+- [Mounting a snapshot of the disk doomed the original's nodes](bugs/a-backup-doomed-the-originals-nodes.md)
+- [A lone node that was stopped in its reload got no successor](bugs/a-lone-node-was-stopped-in-its-reload.md)
+- [A lone node lost its locks when it was taken over under another name](bugs/a-lone-node-lost-its-locks-under-a-new-name.md)
+- [A successor kept an address that its machine had lost](bugs/a-successor-kept-its-old-address.md)
+- [A terminal that nobody read stopped a mount](bugs/an-unread-terminal-stopped-a-mount.md)
+- [A mount refused shared mappings after going back to 0.2.0](bugs/going-back-refused-mappings.md)
 - [The watchdog left a new inode blank, and a walk said EACCES](bugs/the-watchdog-left-a-new-inode-blank.md)
 - [A successor or a waiting call missed what only memory had](bugs/what-a-successor-did-not-know.md)
 - [An early fence failed jobs that a plain mount would have kept](bugs/an-early-fence-cost-jobs.md)

@@ -1,6 +1,6 @@
 # Many mappers keep a dead node's pages for longer than it has stated
 
-**Open.** One cause is fixed. Found by a tester (a model).
+**Fixed where the watchdog can be heard.** Found by a tester (a model).
 
 ## How it showed
 
@@ -12,13 +12,37 @@ Sixteen were enough beside sixteen busy jobs.
 **The watchdog's priority had no effect.** It has a session of its own, and Debian's kernels share the processors among sessions. It now sets its session's priority too. With that the tester saw the pages go after 0.1 s, where they had been stale for a second.
 A control group with a processor controller confines it in the same way, which is not mended.
 
-**A drop takes pages times mappers,** and [the node reckons only bytes](../decisions/pages-of-a-dead-node.md#wrong-guesses). Its locks end by time, even while its watchdog can be heard and is at work.
+**A drop takes pages times mappers,** and [the node reckons only bytes](../decisions/pages-of-a-dead-node.md#wrong-guesses). Its locks and its lingering ended by time, even while its watchdog could be heard and was at work.
 
-## What would end it
+## Fix
 
-A time should end the wait only for a watchdog that cannot be heard. That takes a change to how a dead node's shared locks end, and to its lingering. It was not built, for lack of time.
+A time now ends the wait only for a watchdog that does not say that it is dropping pages.
+
+- **Pages without a pin** hold up the node's expiry. The watchdog answers the notice of the fence with `Dropping`, and the recoverer asks on (`cluster/src/recovery/notice.rs`). Before, that of a dead node without `--rejoin` said `Ready` at once.
+- **Pinned pages** prolong the lingering, by a new question. Every member asks it before it strikes an abandoned node off the list, and finds the watchdog in that slot's heartbeat (`liveness/lingering.rs`).
+- A watchdog that has said so is trusted for 2 s without another word. **A first version asked once** whether to list a node whose time was over, and one missed answer let its files change. Now any that has been heard is listed.
+
+A sweep counts as dropping while its processes run or can run. One that is blocked does not, since a paused node's dirty page would keep everybody waiting. Once the node has ended for good, it counts until it has slept for 5 s.
+
+| Killed with | Before: the write returned, s | Old bytes for | Now |
+|---|--:|--:|--:|
+| 3,000 mappers of 48 MiB | 0.63 | 1.9 s more | 2.6, and none |
+| 600 of 512 MiB | 3.2 | 2.1 s more | 14.2, and none |
+
+One run each on a busy machine, the last column with a development build. A second run of the 14 s showed old bytes until 0.3 s before the write returned, so that drop did take so long. Why the one before was quicker is not known.
+
 To multiply the reckoning by the descriptors would miss mappers that fork, and would have 64 renderers drop their textures at 2 GiB.
+
+## Cost
+
+The waits have no bound while a drop goes on, so a change can wait for over 20 s, and a dead node can keep its locks for over 30. The other choice is a stale read.
+With `--writable-mappings` the watchdog cannot tell pinned pages from the others, so there the whole recovery waits for them. Each member reads one sector for each lingering node.
+
+## What is left
+
+A watchdog that cannot be heard still gets only the stated time: its machine is cut off, or its port is closed. Others cannot tell that from a loss of power, and [must go on](../decisions/pages-of-a-dead-node.md#why-only-a-power-switch-can-end-it).
+A recoverer of 0.2.0 does not know the new answers. And a member that joins once the dead node's slot has another tenant ends the lingering after 19 s.
 
 ## Test
 
-`the_watchdog_comes_before_jobs_in_other_sessions`. For the rest, `many_mappers_load_no_old_byte_after_their_nodes_death`, which is expected to fail.
+`many_mappers_load_no_old_byte_after_their_nodes_death` and `the_watchdog_comes_before_jobs_in_other_sessions`. In the simulator, the three of `terms.rs` that use `die_slowly`. For the rest, `many_mappers.py unheard`, which is expected to fail.

@@ -1,6 +1,6 @@
-# The watchdog's weight slows a farm on one machine by a third
+# The watchdog's weight slowed a farm on one machine by a third
 
-**Open.** It costs speed only. A fix gained 53%, gave stale reads, and was taken out. Found by [a comparison with 0.2.0](../checks/speeds-at-01d1594c.md).
+It cost speed only. The first fix gave stale reads, and was taken out. Found by [a comparison with 0.2.0](../checks/speeds-at-01d1594c.md).
 
 ## Cause
 
@@ -35,10 +35,36 @@ The p99 fell from 51 to 25 ms. So the rest of the code is 7 to 9% faster than 0.
 **A tester (a model) broke it.** Beside jobs under `SCHED_FIFO` 10 on all its cores, the watchdog never woke, and loads were stale in 5 of 5 runs. Before they were in none of 5, presumably by the share that Linux keeps for ordinary tasks.
 At priority 99 none of three was stale. But jobs at 99 would still starve it, and a stale read ranks above any speed.
 
-## What to try next
+## Fix: it does not wake
 
-- **A watchdog that does not wake while the lease is renewed,** by a timer that the node sets back. It could keep its weight for good. It would have to sleep on its port, which it now polls.
-- `SCHED_DEADLINE` for the wait, which comes before all real-time jobs. Linux refuses it to a task that is bound to some cores.
-- A lower weight for the wait, with no real time. That takes a measurement of how late it then wakes beside busy sessions.
+The watchdog keeps its weight and its policy, and sleeps for as long as its node renews the lease (`mount/src/watchdog/alarm.rs`). It waits on a timer that the node sets back, on its port, and on the signals of its node's end.
+A group that never runs adds no load. The timer belongs to one node's process, so a watchdog of an earlier release goes on as it did.
 
-It has no test, since speeds belong in benchmarks. `many_mappers.py busy` must go on passing, also with its jobs in real time.
+- **Only the node sets the timer.** If both did, the watchdog could overwrite a lease that had just been cut short.
+- **A node that stops for good does not wake it at once.** It would take an orderly leave for a silence, and let `umount` return too soon. It wakes when the last lease ends, or after 0.5 s, as before.
+- **The board keeps the last lease's end.** The watchdog used to see each lease, and judges by the last whether the pages went in time. It would now have gone by the first, and had jobs killed.
+- **A caller gets 20 ms to speak.** To accept at once would have left a busy node 5 ms.
+
+`SCHED_DEADLINE` and a lower weight for the wait were not tried.
+
+## What it gains
+
+Cold `farm` on 64 nodes under Linux 6.18, in turn, after one round that is not counted. No run of Allmend had a wrong answer, and `fsck` was clean.
+
+| | Operations a second | p99, ms | Core-seconds that the host withheld |
+|---|---|---|---|
+| Before, 2d18e68b | 18,476 / 20,032 / 21,052 | 110 / 103 / 100 | 118 / 109 / 103 |
+| This change alone, efe0dd8c | **29,473 / 28,908 / 40,434** | 60 / 61 / 42 | 111 / 100 / 50 |
+| *On a second machine:* 45a36409 | **55,404 / 56,673 / 59,950** | 26 / 26 / 24 | 17 / 1 / 1, with MooseFS |
+| 0.2.0 | 49,236 / 49,710 / 53,429 | 32 / 28 / 27 | 5 / 9 / 1 |
+| MooseFS | 26,012 / 29,852 / 28,214 | 36 / 32 / 35 | |
+
+The medians gain 47% on the busy host. On the quiet one the rate is 14% above that of 0.2.0, and twice that of MooseFS. So the cause was the waking.
+
+## Test
+
+`the_watchdog_sleeps_while_the_lease_is_renewed_and_wakes_for_a_call` and `the_last_lease_counts_though_the_watchdog_has_slept_through_it`. `many_mappers.py busy` passes, and so does `realtime`, three times of three.
+
+## Cost
+
+One system call in each heartbeat, and two descriptors.

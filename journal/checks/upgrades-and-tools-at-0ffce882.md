@@ -63,4 +63,4 @@ Each program is in [`tests/known-bugs`](../../tests/known-bugs/README.md), and h
 
 ## Since
 
-Finds [1](../bugs/an-upgrade-forgot-barred-jobs.md), [3 and 4](../bugs/a-reload-failed-reads-of-a-growing-log.md), [8](../bugs/the-manuals-restore-did-nothing.md) and [9](../bugs/the-operators-files-were-misread.md#a-setting-that-is-glued-to-the-line-before) are fixed, and their programs have given way to tests in Rust, but for that of 8.
+Finds [1](../bugs/an-upgrade-forgot-barred-jobs.md), [3 and 4](../bugs/a-reload-failed-reads-of-a-growing-log.md), [6](../bugs/a-lone-node-lost-its-locks-under-a-new-name.md), [7](../bugs/going-back-refused-mappings.md), [8](../bugs/the-manuals-restore-did-nothing.md) and [9](../bugs/the-operators-files-were-misread.md#a-setting-that-is-glued-to-the-line-before) are fixed, and their programs have given way to tests in Rust, but for that of 8.

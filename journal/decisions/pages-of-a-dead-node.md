@@ -42,7 +42,7 @@ The question to the keeper is asked under an exclusive grant. A first keeper tha
 ## Wrong guesses
 
 - *The time depends on the bytes.* It depends on the entries in page tables, which the node cannot see. At first it stated just what it reckoned, 1 s for each GiB, as five times the measured rate. Sixteen processes used all
-  of that. It now states four times as much, as far as 18 s go. Between 4.5 and 18 GiB the slack therefore shrinks. That matters only when the watchdog cannot be heard.
+  of that. It now states four times as much, as far as 18 s go. Between 4.5 and 18 GiB the slack therefore shrinks. That matters only when the watchdog [cannot be heard](../bugs/many-mappers-outlast-a-dead-nodes-lease.md).
 - *Only a fill exposes pages.* The kernel keeps those of a closed file, and an `open` exposes them again without one.
 - *Before Linux 6.9 only the connection's end frees a sweeper that waits for a request which the node had read.* But after that end no size can be raised. Requests are numbered in order, so the watchdog fails them by number.
 

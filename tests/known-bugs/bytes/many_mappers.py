@@ -2,11 +2,12 @@
 """Many processes map one file, and their node is killed. Once another node's write has returned, no load may give the old byte.
 
     crowd    600 processes map 48 MiB. The control is `few`, with 8.
+    unheard  3,000 do, and a firewall closes the watchdog's port. The control is `heard`.
     busy     24 map it, beside 32 busy jobs in sessions of their own. It takes `kernel.sched_autogroup_enabled=1`.
              The control is `favoured`, which gives the watchdog's scheduling group the priority that the watchdog has asked for.
     realtime the same, but those jobs run under SCHED_FIFO.
 
-As root:  ALLMEND=... ./many_mappers.py crowd|few|busy|favoured|realtime     on three cores or more
+As root:  ALLMEND=... ./many_mappers.py crowd|few|unheard|heard|busy|favoured|realtime     on three cores or more
 Exit status: 1 while the bug is there, 0 if not.
 """
 import mmap, os, pathlib, signal, subprocess, sys, time
@@ -15,7 +16,7 @@ if os.getpid() != 1:  # Start again in namespaces of our own. Every process and 
     os.execvp("unshare", ["unshare", "-mnpf", "--mount-proc", "--kill-child", sys.executable, "-u", *sys.argv])
 subprocess.run("ip link set lo up && mount -t tmpfs none /mnt", shell=True, check=True)
 how, size, cores = sys.argv[1], 48 << 20, sorted(os.sched_getaffinity(0))
-mappers, hogs = {"crowd": (600, 0), "few": (8, 0), "busy": (24, 32), "favoured": (24, 32), "realtime": (24, 4)}[how]
+mappers, hogs = {"crowd": (600, 0), "few": (8, 0), "unheard": (3000, 0), "heard": (3000, 0), "busy": (24, 32), "favoured": (24, 32), "realtime": (24, 4)}[how]
 if len(cores) < 3: sys.exit(2)
 
 # The first core stands for the other machines, and the next two for that of the node which dies.
@@ -45,6 +46,9 @@ for index in range(mappers):
     os.read(heard, 1)
 for _ in range(hogs): subprocess.Popen(["taskset", "-c", f"{cores[1]},{cores[2]}", *["chrt", "-f", "10"] * (how == "realtime"), "sh", "-c", "while :; do :; done"], start_new_session=True)
 if how == "favoured": pathlib.Path(f"/proc/{watchdog}/autogroup").write_text("-20")
+if how == "unheard":
+    port = subprocess.check_output(f"ss -Hltnp | awk '/pid={watchdog},/ {{ print $4 }}'", shell=True, text=True).split(":")[1].strip()
+    subprocess.run(["nft", f"table ip wall {{ chain input {{ type filter hook input priority 0; tcp dport {port} drop; }}; }}"], check=True)
 
 writer = os.open("/mnt/farm/mnt/1/texture", os.O_WRONLY)
 time.sleep(1)
