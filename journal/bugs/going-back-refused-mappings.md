@@ -8,7 +8,7 @@ A new mount agrees with the kernel on cached reads in place of `DIRECT_IO_ALLOW_
 
 ## Fix
 
-Neither the kernel's terms nor 0.2.0 can be changed, and to agree to both would allow dirty pages. So the first node of such a mount gives its tables a layout that 0.2.0 refuses. The reload fails before the running node lets go, and says to unmount.
+Neither the kernel's terms nor 0.2.0 can be changed, and to agree to both would allow dirty pages. So the first node of such a mount gives its tables a layout that 0.2.0 refuses. The reload fails before the running node lets go, and the log says to unmount.
 
 ## Test
 

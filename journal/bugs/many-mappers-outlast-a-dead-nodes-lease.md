@@ -27,9 +27,9 @@ A sweep counts as dropping while its processes run or can run. One that is block
 | Killed with | Before: the write returned, s | Old bytes for | Now |
 |---|--:|--:|--:|
 | 3,000 mappers of 48 MiB | 0.63 | 1.9 s more | 2.6, and none |
-| 600 of 512 MiB | 3.2 | 2.1 s more | 14.2, and none |
+| 600 of 512 MiB | 3.2 / 3.3 | 2.1 / 8.3 s more | 14.2 / 14.8 / 8.1, and none |
 
-One run each on a busy machine, the last column with a development build. A second run of the 14 s showed old bytes until 0.3 s before the write returned, so that drop did take so long. Why the one before was quicker is not known.
+The machine was busy, and the last column is of a development build. In its last two runs the pages went 0.3 and 0.2 s before the write returned, so the drops did take so long.
 
 To multiply the reckoning by the descriptors would miss mappers that fork, and would have 64 renderers drop their textures at 2 GiB.
 
