@@ -257,17 +257,21 @@ impl Fs {
         }
     }
 
-    /// Returns once nothing has been committed for [`LEAVING_MAX`]. Time in which the disk is away or owes an answer does
-    /// not count, nor time in which a member is silent, since a leave may have to wait for either.
+    /// Returns once nothing has been committed for [`LEAVING_MAX`], and no lock that this node has long waited for has moved. Time in which the
+    /// disk is away or owes an answer does not count, nor time in which a member is silent, since a leave may have to wait for either.
     async fn stuck_leaving(&self) {
         const STEP: Duration = Duration::from_millis(500);
-        let (mut idle, mut last_change) = (Duration::ZERO, self.journal.last());
+        let headway = || {
+            let longest = self.locks.waits().into_iter().next().filter(|wait| wait.waited >= STEP);
+            (self.journal.last(), longest.map(|wait| (wait.key, wait.on)))
+        };
+        let (mut idle, mut last_change) = (Duration::ZERO, headway());
         while idle < LEAVING_MAX {
             env::sleep(STEP).await;
             let has_cause = self.cluster.lease_end() <= env::now()
                 || self.disk.is_awaited()
                 || self.cluster.view().members.iter().any(|member| member.standing.is_silent());
-            if std::mem::replace(&mut last_change, self.journal.last()) != last_change {
+            if std::mem::replace(&mut last_change, headway()) != last_change {
                 idle = Duration::ZERO;
             } else if !has_cause {
                 idle += STEP;

@@ -36,5 +36,6 @@ mod wear;
 
 pub use campaign::Campaign;
 pub use rejoining::backlog::files_per_second;
+pub use rejoining::leaving::leaves_without_a_loss;
 pub use rejoining::{run_rejoining, steps};
 pub use run::{Kills, Options, Run, run};

@@ -233,7 +233,7 @@ impl Fs {
     pub async fn catch_up_on_file(&self, file: FileId) {
         if let Some(kernel) = self.kernel_cache()
             && let Some(_turn) = self.background_turn()
-            && let Ok(attr) = self.getattr(file).await
+            && let Some(Ok(attr)) = self.turns.unless_leaving(self.getattr(file)).await
         {
             kernel.extended(file, attr.size).await;
             kernel.given_away(attr).await;

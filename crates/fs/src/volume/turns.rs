@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use allmend_env as env;
-use tokio::sync::{RwLock, RwLockReadGuard};
+use tokio::sync::{Notify, RwLock, RwLockReadGuard};
 
 use super::Volume;
 
@@ -16,6 +16,7 @@ pub(crate) struct Turns {
     /// Read-locked by background work while it runs.
     background: RwLock<()>,
     is_leaving: Cell<bool>,
+    leaving: Notify,
     /// Read-locked by the work that finds space, for this node or in another's round.
     trading: RwLock<()>,
     has_left_off_trading: Cell<bool>,
@@ -25,6 +26,16 @@ impl Turns {
     /// Gives out no more turns for background work.
     pub fn begin_leaving(&self) {
         self.is_leaving.set(true);
+        self.leaving.notify_waiters();
+    }
+
+    /// Runs background `work` that only reads, and gives it up when the node begins to leave.
+    pub async fn unless_leaving<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            output = work => Some(output),
+            () = async { if !self.is_leaving.get() { self.leaving.notified().await } } => None,
+        }
     }
 
     /// Returns once those that were given out have ended.

@@ -177,3 +177,49 @@ fn directories_are_looked_at_all_at_once_only_if_the_dead_may_have_been_moving_o
         });
     }
 }
+
+/// Has `holders` take the lock of `file` in turn, and each keep it for `time` after it is asked back.
+async fn queue_for(file: FileId, holders: &[Node], time: Duration) {
+    let hosts = Vec::from_iter(holders.iter().map(|node| node.host));
+    sim::on_failpoint(move |host, step| {
+        (hosts.contains(&host) && step == "fs.handoff.before_write_back").then_some(Fault::Delay(time))
+    });
+    for node in holders {
+        node.run(async move |fs| fs.getattr_locked(file, true).await.unwrap());
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[test]
+fn a_node_that_leaves_does_not_wait_to_catch_up_on_a_file() {
+    on_farm(1, 4, async |rig, nodes| {
+        let [leaver, victim, holders @ ..] = nodes else { unreachable!() };
+        let file = make(&holders[0], "log", 5000).await;
+        let (_kernel, handle) = (kernel_of(leaver), open(leaver, file).await.unwrap());
+        queue_for(file, &holders[1..], 4 * LONG).await;
+        power_off(rig, &[victim], leaver).await;
+        sleep(LONG / 2).await;
+        assert!(!leaver.fs().locks().waits().is_empty(), "it is not catching up");
+        leaver.run(async move |_| drop(handle)).await;
+        let began = now();
+        rig.unmount(leaver).await;
+        assert!(began.elapsed() < LONG / 2, "{:?}", began.elapsed());
+        sleep(4 * LONG).await;
+        sim::on_failpoint(|_, _| None);
+    });
+}
+
+#[test]
+fn nor_does_it_give_up_while_it_is_in_a_queue_that_moves() {
+    on_farm(1, 8, async |rig, nodes| {
+        let [leaver, holders @ ..] = nodes else { unreachable!() };
+        let dir = holders[0].run(async |fs| mkdir(fs, fs.root(), "frames").await).await;
+        queue_for(dir, holders, LONG).await;
+        leaver.run(async move |fs| drop(fs.try_to_keep_directory(dir).await));
+        sleep(Duration::from_secs(1)).await;
+        let began = now();
+        rig.unmount(leaver).await;
+        assert!(began.elapsed() > 4 * LONG, "it has not had to wait");
+        sim::on_failpoint(|_, _| None);
+    });
+}

@@ -45,7 +45,7 @@ pub fn files_per_second(threads: usize) -> f64 {
     })
 }
 
-async fn run_as(seat: &Seat, uid: u32, work: impl AsyncFnOnce(&Process) + 'static) {
+pub(super) async fn run_as(seat: &Seat, uid: u32, work: impl AsyncFnOnce(&Process) + 'static) {
     let process = seat.kernel.process(Credentials { uid, gid: uid });
     seat.programs.spawn(async move { process.run(Box::pin(work(&process))).await }).await;
 }

@@ -8,13 +8,14 @@
 
 pub mod backlog;
 mod jobs;
+pub mod leaving;
 mod scribes;
 pub mod steps;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -24,7 +25,7 @@ use allmend_env::sim::{self, Host, Sim};
 use allmend_env::{self as env, reached, sleep};
 use allmend_fs::{Config, Fs, Plan};
 use allmend_fuse::tables::Tables;
-use allmend_fuse::{Features, Holder, Jobs, Loser, Mappings, Member, Precautions};
+use allmend_fuse::{Adapter, Features, Holder, Jobs, Loser, Mappings, Member, Precautions};
 use allmend_iscsi::{Disk, Options};
 use allmend_kernel_model::wire::InHeader;
 use allmend_kernel_model::{Kernel, Release, Settings};
@@ -60,6 +61,8 @@ struct Seat {
     memory: &'static [AtomicU64],
     precautions: Precautions,
     features: Cell<Option<Features>>,
+    /// That of its latest node.
+    adapter: RefCell<Weak<Adapter>>,
     /// Each job is one process.
     barred: Rc<RefCell<BTreeSet<u32>>>,
     /// That of its nodes, unless each is to draw one.
@@ -166,6 +169,7 @@ impl Seat {
             memory,
             precautions,
             features,
+            adapter: RefCell::default(),
             barred,
             speed: Cell::new(None),
             is_served,
@@ -216,6 +220,7 @@ impl Seat {
         self.speed.get().inspect(|speed| machine.speed.set(*speed));
         let (adapter, features) = machine.adapt(&fs, earlier);
         self.features.set(Some(features));
+        self.adapter.replace(Rc::downgrade(&adapter));
         let held = Vec::from_iter(std::iter::from_fn(|| device.try_read()));
         let number = |request: &Vec<u8>| InHeader::read_from_prefix(request).expect("it is whole").0.unique;
         let unanswered = Vec::from_iter(held.iter().map(number));

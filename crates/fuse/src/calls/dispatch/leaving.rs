@@ -7,15 +7,17 @@
 
 use std::time::Duration;
 
-use allmend_env::{Crowd, now, sleep_until, timeout};
+use allmend_env::{Crowd, now, sleep, sleep_until, timeout};
 use futures::future::join_all;
 
 use crate::calls::Adapter;
 use crate::protocol::abi::{self, Opcode, TransferIn};
 use crate::protocol::request::Request;
 
-/// A program can keep a page locked for ever. This outlasts a recovery, and systemd's patience outlasts it.
+/// A program can keep a page locked for ever. This outlasts a recovery, and systemd's patience outlasts it. Time without the
+/// disk does not count.
 const SAVING_MAX: Duration = Duration::from_secs(60);
+const SAVING_STEP: Duration = Duration::from_millis(500);
 
 /// After this long the node stops as in a crash, which leaves the rest to the watchdog.
 const RAISING_MAX: Duration = Duration::from_secs(25);
@@ -37,15 +39,19 @@ impl Adapter {
         self.lock_waits.end_all();
         self.turns.end_reservation();
         self.interrupts.end_long_calls();
-        let saved =
-            if self.is_unmounted() { Some(true) } else { timeout(SAVING_MAX, self.save_pages()).await.ok() };
+        let was_mounted = !self.is_unmounted();
+        let are_dropped = tokio::select! {
+            biased;
+            () = async { if was_mounted { self.save_pages().await } } => true,
+            () = self.outlast_saving() => false,
+        };
         self.stage.set(Stage::Closed);
         self.finish_calls().await;
+        let is_saved =
+            (are_dropped || !self.may_lack_stores()) && (!was_mounted || self.flush_mappers().await);
         if !self.can_hide_ends() {
             stop_reads();
-        } else if saved.is_some()
-            && !self.is_unmounted()
-            && timeout(RAISING_MAX, self.hide_ends()).await.is_err()
+        } else if are_dropped && !self.is_unmounted() && timeout(RAISING_MAX, self.hide_ends()).await.is_err()
         {
             self.fs
                 .cluster()
@@ -55,7 +61,7 @@ impl Adapter {
         if self.cache.may_outlive_connection() {
             self.cache.outlast_gates().await;
         }
-        saved == Some(true)
+        is_saved
     }
 
     /// Drops the pages of open files whenever the lease has run out, since mappings and `splice` heed no timeout.
@@ -147,12 +153,25 @@ impl Adapter {
         }
     }
 
-    async fn save_pages(&self) -> bool {
+    async fn outlast_saving(&self) {
+        let mut left = SAVING_MAX;
+        while !left.is_zero() {
+            sleep(SAVING_STEP).await;
+            if self.fs.cluster().lease_end() > now() || self.fs.cluster().why_stopped().is_some() {
+                left = left.saturating_sub(SAVING_STEP);
+            }
+        }
+    }
+
+    async fn save_pages(&self) {
         self.drop_all_pages().await;
         // A read that was under way has filled its pages since, and a program may have stored to them.
         self.finish_calls().await;
         self.finish_appends().await;
         self.drop_all_pages().await;
+    }
+
+    async fn flush_mappers(&self) -> bool {
         let mut is_saved = true;
         for (inode, open) in self.handles.mappers() {
             if let Err(error) = self.fs.flush(&open.handle).await {
