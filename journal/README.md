@@ -671,6 +671,11 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Failovers cost the reservation](bugs/failovers-cost-the-reservation.md)
 - [A successor joined after 10 s, though no member had answered](bugs/a-successor-joined-after-a-timeout.md)
 - [A cut of milliseconds got a joining node evicted](bugs/a-lost-first-packet-evicted-a-newcomer.md)
+- [A starved machine held up the farm](bugs/a-starved-machine-held-up-the-farm.md)
+- [A full network was taken for a split](bugs/a-full-network-was-taken-for-a-split.md)
+- [A machine that had stalled before was fenced early](bugs/a-shaky-machine-was-fenced-early.md)
+- [A machine counted as dark for the time in which it had talked](bugs/darkness-counted-from-the-last-heartbeat.md)
+- [A node that was leaving gave up, or reported a loss that was none](bugs/a-leaver-gave-up-in-a-queue.md)
 - [A node that was a little slow was suspected and cleared for ever](bugs/a-slightly-slow-node-was-suspected-for-ever.md)
 - [An overload collapsed into repeated reads](bugs/overload-collapsed-into-repeated-reads.md)
 - [An overloaded disk got healthy nodes fenced](bugs/an-overloaded-disk-got-nodes-fenced.md)

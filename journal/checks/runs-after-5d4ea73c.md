@@ -50,7 +50,7 @@ Four new tests were not seen to fail without their fix: those of a short write, 
 ## Seeds that fail, outside those of the tests
 
 - With system calls, 88000043, 88000133 and 88001105 had a `rename` say `ESTALE` at 1d39d8a9, of 2,000. Without [slices](../decisions/slices.md) one did. They were not traced, or run again after [the fix of a like seed](../bugs/a-rename-gave-up-its-turn-in-an-outage.md#a-target-that-was-taken-for-the-source).
-- Seed 3020 of 4,000 fenced a healthy node at 503a87a6, after a login that the disk held and a partition.
+- Seed 3020 of 4,000 fenced a healthy node at 503a87a6, after a login that the disk held and a partition. It has been [fixed](../bugs/darkness-counted-from-the-last-heartbeat.md) since.
 
 ## Not run
 

@@ -138,4 +138,4 @@ Only the first row was run again in the end, with that option.
 5. With four witnesses, a split into many sides may not find the largest. Overload and such a split were not tried together. Nor were lossy links, or LIO.
 6. A stray key or slot is watched twice, so for 40 s under strain. A joiner that is fenced does not join again. A recoverer that dies under strain adds 20 s.
 7. Lateness still sets a rejoining node's terms, beside lost time. Make them one, and then try to drop the watch clock's holds.
-8. One starved machine that beats, and hands over slowly, still keeps its locks. Nothing measures how long a hand-over takes.
+8. One or two starved machines [now give way](../bugs/a-starved-machine-held-up-the-farm.md). Three do not.

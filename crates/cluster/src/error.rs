@@ -83,6 +83,11 @@ pub enum Stopped {
          snapshot; mount again to use it as it is now"
     )]
     RolledBack,
+    #[error(
+        "this node has stopped: its machine leaves it too little processor time, and the others were waiting for it; \
+         mount again"
+    )]
+    Starved,
     #[error("this node has left the cluster")]
     Left,
     #[error("this node has stopped: {0}")]

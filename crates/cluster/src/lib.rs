@@ -36,6 +36,7 @@ pub use config::{Config, Timing};
 pub use detection::vouching::{question_of_life, question_of_work};
 pub use error::{Error, Gone, Stopped};
 pub use latest::{Ended, Follower};
+pub use liveness::debts::Debt;
 pub use liveness::last_beat::LastBeat;
 pub use liveness::registrant::register_key;
 pub use membership::doorstep::wait_for_peers;

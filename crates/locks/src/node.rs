@@ -288,6 +288,7 @@ impl Node {
     }
 
     async fn tick(self: Rc<Self>) {
+        let mut _debt;
         loop {
             self.ticks.wait(TICK).await;
             let long_waits = self.with(|state| {
@@ -296,6 +297,8 @@ impl Node {
                 state.post.stats.long_waits += long_waits.len() as u64;
                 long_waits
             });
+            // While a lock is on its way out, another tick will follow.
+            _debt = self.with(|state| state.cache.oldest_recall()).map(|since| self.cluster.owe(since));
             long_waits.into_iter().for_each(|wait| self.report(wait));
             for (keeper, call) in self.with(|state| state.cache.complaints(&mut state.post)) {
                 let node = self.clone();

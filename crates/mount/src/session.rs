@@ -375,7 +375,7 @@ impl Session {
 /// How a node that has stopped for this `reason` asks for a successor. `None` if the volume is no longer what jobs take it for.
 pub fn exit_after(reason: &Stopped) -> Option<Exit> {
     match reason {
-        Stopped::Fenced | Stopped::Evicted => Some(Exit::Replaced),
+        Stopped::Fenced | Stopped::Evicted | Stopped::Starved => Some(Exit::Replaced),
         Stopped::Failed(_) => Some(Exit::Broken),
         Stopped::ReservationLost | Stopped::RolledBack | Stopped::Left => None,
     }

@@ -135,7 +135,13 @@ pub(crate) fn judge(seen: &Observations, timing: &Timing) -> Verdict {
     let half = timing.fence_after.max(seen.stated_patience.unwrap_or_default()) / 2;
     let dark = seen
         .is_dark_and_awaited
-        .then(|| Evidence { port: Port::Silent, usual: half, ..evidence }.time_left());
+        .then(|| Evidence { port: Port::Silent, usual: half, ..evidence }.time_left())
+        // For as long as it talked, it was having trouble with the disk.
+        .map(|left| {
+            left.max(
+                seen.unheard.map_or(Duration::ZERO, |unheard| half.saturating_sub(unheard + timing.beat * 2)),
+            )
+        });
     let short =
         seen.stated_patience.filter(|_| is_calm && !seen.follows_a_wave && fell_silent_at_once(seen, timing));
     let short = short.and_then(|patience| match seen.word {

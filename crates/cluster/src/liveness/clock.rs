@@ -26,7 +26,7 @@ const GRACE_MAX: Duration = Duration::from_secs(3);
 /// most this much longer than it runs: enough for two outages in a row to get their whole grace.
 const ALLOWANCE_MAX: Duration = Duration::from_secs(6);
 /// A longer delay is remembered as this long. It is enough to bring back all of the usual patience.
-const LATENESS_MAX: Duration = Duration::from_secs(1);
+pub(crate) const LATENESS_MAX: Duration = Duration::from_secs(1);
 
 /// No more lost time than this is remembered.
 pub(crate) const LOST_MAX: Duration = Duration::from_secs(5);
@@ -140,6 +140,11 @@ impl WatchClock {
     pub fn lateness(&self) -> Duration {
         let of_next = self.last_beat.get().elapsed().saturating_sub(self.beat);
         Duration::from_secs_f64(self.lateness.get()).max(of_next.min(LATENESS_MAX))
+    }
+
+    /// What the next heartbeat is to state.
+    pub fn to_state(&self) -> Duration {
+        self.lateness().max(self.lost())
     }
 
     /// Notes that the disk took a heartbeat, in this `session`.

@@ -14,12 +14,12 @@ use std::collections::btree_map::Entry;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, now, random, reached};
+use allmend_env::{Instant, now, random, reached, sleep};
 use allmend_format::slot::ReservationKey;
 use allmend_format::view::{Roster, State};
 use allmend_format::{Feature, NodeId, Slot};
 
-use crate::liveness::clock::{LOST_MAX, Moment};
+use crate::liveness::clock::{LATENESS_MAX, LOST_MAX, Moment};
 use crate::liveness::fading::{Fading, HALF_LIFE, remainder_after};
 use crate::liveness::heartbeat::Pulse;
 use crate::liveness::registrant::Registrant;
@@ -41,6 +41,11 @@ const CROWD: f64 = 64.0;
 const JOINS_PER_FALSE_ALARM: f64 = CROWD / (SEVERAL - 1) as f64;
 /// Earlier releases count on being borne this many times as long for what they state.
 const UNDERSTATEMENT: u32 = 7;
+
+/// For so long after a stall of its own, a node asks for no early fence.
+const SHAKY_TIME: Duration = Duration::from_secs(300);
+/// That is, unless it came within so many heartbeats of its start, or of work that may block it.
+const BEATS_OF_REST: u64 = 10;
 
 /// What one registrant has read of those that are late or suspected.
 #[derive(Default)]
@@ -75,6 +80,11 @@ struct Sighting {
 pub(crate) fn strain_of(timing: &Timing, mut stated: Vec<Duration>) -> Duration {
     stated.sort_unstable_by_key(|late| Reverse(*late));
     stated.get(SEVERAL - 1).copied().filter(|late| *late >= timing.beat).unwrap_or_default()
+}
+
+/// The least lateness that is far more than `late`.
+pub(crate) fn far_more_than(timing: &Timing, late: Duration) -> Duration {
+    (late + timing.beat) * 2
 }
 
 impl Registrant {
@@ -160,8 +170,36 @@ impl Registrant {
 
     /// Whether `node` has stated that it is far later than this one.
     pub fn is_far_later(&self, node: NodeId) -> bool {
-        let own = self.clock.lateness().max(self.clock.lost());
-        self.strain.sightings.borrow().get(&node).is_some_and(|it| it.late >= (own + self.timing.beat) * 2)
+        let least = far_more_than(&self.timing, self.clock.to_state());
+        self.strain.sightings.borrow().get(&node).is_some_and(|it| it.late >= least)
+    }
+
+    /// Whether this node is far later than the rest. At most two can be.
+    pub fn stands_out(&self) -> bool {
+        // Earlier releases state no more, however starved.
+        self.clock.to_state().min(LATENESS_MAX) >= far_more_than(&self.timing, self.lateness_of_the_rest())
+    }
+
+    /// The strain, or among too few for one, what the latest of the others has stated.
+    fn lateness_of_the_rest(&self) -> Duration {
+        let sightings = self.strain.sightings.borrow();
+        let others = sightings.iter().filter(|(node, _)| Some(**node) != self.node.get());
+        let are_few = self.views.roster().members().nth(SEVERAL).is_none();
+        self.strain().max(others.map(|(_, it)| it.late).max().filter(|_| are_few).unwrap_or_default())
+    }
+
+    /// Follows a suspicion of this node. If it has stalled while the rest were punctual, its machine is likely to do that again.
+    pub async fn ask_for_time_if_shaky(&self) {
+        let was_at_rest =
+            self.is_hasty() && self.heartbeats_sent.get() - self.terms.hold_ended.get() >= BEATS_OF_REST;
+        if was_at_rest && self.clock.lateness() >= self.timing.beat && self.is_calm() {
+            // By then those who have stalled with it have said so.
+            sleep(HALF_LIFE / 4).await;
+            if self.look_for_strain().await.is_ok() && self.lateness_of_the_rest() < self.timing.beat {
+                reached("a node that had stalled gave up its early fence");
+                self.terms.shaky_until.set(now() + SHAKY_TIME);
+            }
+        }
     }
 
     /// When this registrant first saw the heartbeat of `node` that it has read last, if that was late or a suspect's.

@@ -70,6 +70,10 @@ pub(crate) struct OwnTerms {
     beats_in_doubt: Cell<usize>,
     /// The latest end of any lease that a heartbeat has been sent for.
     lease_until: Cell<Instant>,
+    /// Until when it asks for the usual patience, since its machine has stalled.
+    pub shaky_until: Cell<Instant>,
+    /// The heartbeat with which work ended for which it had asked for that patience. A stall in that says nothing of the machine.
+    pub hold_ended: Cell<u64>,
     /// How long it would take to drop the kernel's pages now.
     drop_time: Cell<Duration>,
     /// The least that the disk may be saying of that.

@@ -184,6 +184,19 @@ pub enum Class {
 }
 
 impl Channel {
+    /// Whether a program's work on files waits for a call with this `number`, and nothing but that work delays the answer.
+    pub(super) fn is_prompt(number: u8) -> bool {
+        const OF_OWNERS: [Channel; 8] = {
+            use Channel::{Describe, Find, Forward, List, ReceiptedUpdate, Stat, Update, Xattr};
+            [Find, Stat, List, Xattr, Describe, Update, ReceiptedUpdate, Forward]
+        };
+        const OF_OPENERS: [Channel; 8] = {
+            use Channel::{ChownNotice, Extended, FileRenamed, Moved, Raise, Read, Shrinking, Shrunk};
+            [Extended, Raise, Shrinking, Shrunk, ChownNotice, Moved, FileRenamed, Read]
+        };
+        OF_OWNERS.iter().chain(&OF_OPENERS).any(|channel| *channel as u8 == number)
+    }
+
     /// How urgent its messages are when a node is overloaded.
     pub const fn class(self) -> Class {
         match self {

@@ -21,7 +21,7 @@ use tokio::io::{AsyncRead, ReadBuf};
 use super::Peers;
 use super::frame::{Frame, Item, Malformed};
 use super::handshake::{self, Answered, Failure, Hello, Keys};
-use super::link::{Caller, ConnectionId, Link, STALL};
+use super::link::{Caller, ConnectionId, Link};
 use super::outlet::Outlet;
 use super::sequence::Cursor;
 use super::visitor::VISITOR;
@@ -41,15 +41,17 @@ const SECOND_CALL_AFTER: Duration = Duration::from_millis(50);
 const IDLE_BUFFER_BYTES: usize = 4 << 10;
 
 /// Connects to `address`. TCP repeats a lost first packet only after a second, and by then a node that rejoins has been evicted.
-/// So other calls are made beside the first, one at a time, and each gets twice as long as the last.
+/// So other calls are made beside the first, one at a time, and each gets twice as long as the last, up to a limit. The first stands
+/// meanwhile, since the network may only be slow.
 async fn open(address: SocketAddr, source: Option<IpAddr>, mut patience: Duration) -> io::Result<Stream> {
+    let limit = patience * 4;
     let others = async {
         sleep(patience).await;
         loop {
             if let Ok(outcome) = timeout(patience, net::connect(address, source)).await {
                 return outcome;
             }
-            patience *= 2;
+            patience = limit.min(patience * 2);
         }
     };
     tokio::select! {
@@ -143,7 +145,8 @@ impl Peers {
         link.borrow_mut().tenant = Some((address, key));
         let timed_out = |_| io::Error::from(ErrorKind::TimedOut);
         let opening = open(address, self.source_for(address), self.me.time_for_a_call(SECOND_CALL_AFTER));
-        let mut stream = timeout(self.me.time_for_a_call(STALL), opening).await.map_err(timed_out)??;
+        let mut stream =
+            timeout(self.me.time_for_a_call(HANDSHAKE_TIMEOUT), opening).await.map_err(timed_out)??;
         let keys = Keys { caller: self.me.key, answerer: key };
         let shake = handshake::call(&mut stream, &self.me.superblock, self.hello(), peer, Some(keys));
         let protocol =

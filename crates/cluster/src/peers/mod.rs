@@ -24,7 +24,7 @@ use std::net::IpAddr;
 use std::rc::Rc;
 
 use allmend_env::net::Listener;
-use allmend_env::{critical_path, reached};
+use allmend_env::{critical_path, now, reached};
 use allmend_format::slot::ReservationKey;
 use allmend_format::{NodeId, Protocols};
 use bytes::Bytes;
@@ -242,7 +242,7 @@ impl Peers {
                 critical_path::message_arrived(link.borrow_mut().next_path.take().as_deref());
             }
             if let Some(channel) = channel {
-                if let Some(routed) = self.router.route(channel, Arrival { from: peer, call, payload }) {
+                if let Some(routed) = self.router.route(Arrival { from: peer, channel, call, payload }) {
                     self.hand_over(routed);
                 }
             } else if let Some(caller) = call.and_then(|id| link.borrow_mut().calls.remove(&id)) {
@@ -268,10 +268,15 @@ impl Peers {
                 // Most calls are answered on the spot, and need no task.
                 match (&mut answer).now_or_never() {
                     Some(payload) => self.push(from, Item::Reply { id, payload }, |_| {}),
-                    None => self.me.spawn(self.clone(), async move |peers| {
-                        let payload = answer.await;
-                        peers.push(from, Item::Reply { id, payload }, |_| {});
-                    }),
+                    None => {
+                        let is_owed = from != self.id && Channel::is_prompt(arrival.channel);
+                        let debt = is_owed.then(|| self.me.debts.incur(now()));
+                        self.me.spawn(self.clone(), async move |peers| {
+                            let payload = answer.await;
+                            drop(debt);
+                            peers.push(from, Item::Reply { id, payload }, |_| {});
+                        });
+                    }
                 }
             }
         }

@@ -25,6 +25,7 @@ pub const UNSERVED: Bytes = Bytes::from_static(&[0xff; 20]);
 /// A message, or a call if it has an id.
 pub(super) struct Arrival {
     pub from: NodeId,
+    pub channel: u8,
     pub call: Option<u64>,
     pub payload: Bytes,
 }
@@ -86,9 +87,9 @@ impl Router {
     }
 
     /// Queues `arrival`, and gives the first of its channel if someone listens for that.
-    pub(super) fn route(&self, channel: u8, arrival: Arrival) -> Option<Routed> {
+    pub(super) fn route(&self, arrival: Arrival) -> Option<Routed> {
         let mut routes = self.routes.borrow_mut();
-        let route = routes.entry(channel).or_default();
+        let route = routes.entry(arrival.channel).or_default();
         route.kept.push_back(arrival);
         route.next(self.refuses.get())
     }

@@ -143,6 +143,30 @@ fn a_node_that_is_starved_more_and_more_asks_for_more_time() {
 }
 
 #[test]
+fn a_machine_that_has_stalled_by_itself_has_the_usual_patience_for_five_minutes() {
+    simulate(8, async || {
+        let farm = start(pick(&[2, 4]), 1).await;
+        let stall = async |time| {
+            farm.host(1).pause();
+            sleep(time).await;
+            farm.host(1).resume();
+        };
+        let (node, witness) = (farm.node(1), farm.node(0));
+        farm.host(1).pause();
+        until("it is suspected", || witness.view().active().all(|it| it != node.me())).await;
+        farm.host(1).resume();
+        for rest in [18, 240] {
+            sleep(Duration::from_secs(rest)).await;
+            stall(ms(2000)).await;
+        }
+        sleep(Duration::from_secs(305)).await;
+        assert!(farm.latest(1).is_member());
+        farm.host(1).pause();
+        assert!(time_until_gone(&farm, &[1]).await < ms(500));
+    });
+}
+
+#[test]
 fn one_wave_of_early_fences_starts_no_second() {
     simulate(8, async || {
         let (farm, half) = (start(12, 1).await, Vec::from_iter(6..12));

@@ -3,9 +3,12 @@
 use std::rc::Rc;
 
 use allmend_cluster::Standing::{Active, Void};
+use allmend_cluster::{Channel, Stopped};
 use allmend_disk::Faults;
 use allmend_env::sim::{self, Host};
-use allmend_env::{random, sleep};
+use allmend_env::{now, random, sleep, spawn};
+use bytes::Bytes;
+use futures::FutureExt;
 
 use crate::farm::{Farm, ms, pick, simulate, until};
 
@@ -219,5 +222,113 @@ fn a_queue_that_others_keep_full_costs_no_idle_node_its_lease() {
         sleep(ms(20_000)).await;
         let lapses: u64 = (4..8).map(|index| farm.node(index).stats().lease_lapses).sum();
         assert_eq!((lapses, farm.node(0).view().number), (0, view));
+    });
+}
+
+/// Has these machines lose two thirds of their time from now on, in stalls that grow to about `still_ms`.
+fn starve(farm: &Farm, indexes: impl IntoIterator<Item = usize>, still_ms: u64) {
+    for host in indexes.into_iter().map(|index| farm.host(index)) {
+        spawn(async move {
+            for turn in 1.. {
+                let still_ms = still_ms.min(turn * 50);
+                sleep(ms(still_ms / 4 + random() % (still_ms / 2))).await;
+                host.pause();
+                sleep(ms(still_ms / 2 + random() % still_ms)).await;
+                host.resume();
+            }
+        });
+    }
+}
+
+/// Has machine `index` take a minute over a call from the next one.
+fn keep_waiting(farm: &Farm, index: usize, channel: Channel) {
+    let (server, caller) = (farm.node(index), (index + 1) % farm.members().len());
+    server.serve(channel, |_, _| sleep(ms(60_000)).map(|()| Bytes::new()).boxed_local());
+    let node = farm.node(caller);
+    farm.host(caller).spawn(async move { node.call(server.me(), channel, Bytes::new()).await });
+}
+
+#[test]
+fn a_starved_node_that_keeps_another_waiting_gives_way() {
+    simulate(24, async || {
+        let (farm, nodes) = (Farm::format(8).await, pick(&[2, 3, 8]));
+        farm.rejoins.set(pick(&[false, true]));
+        farm.mount_all(0..nodes).await;
+        let starved = farm.node(1);
+        starve(&farm, [1], pick(&[300, 600]));
+        sleep(ms(10_000)).await;
+        keep_waiting(&farm, 1, Channel::Update);
+        let took = until("it is gone", || farm.node(0).view().standing(starved.me()).is_none()).await;
+        assert!(took < ms(20_000), "it took {took:?}");
+        sleep(ms(10_000)).await;
+        assert_eq!(farm.members().len(), nodes - 1);
+    });
+}
+
+#[test]
+fn but_not_if_nobody_waits_or_only_for_an_advisory_lock() {
+    simulate(8, async || {
+        let farm = start(1, 4).await;
+        starve(&farm, [1], 600);
+        keep_waiting(&farm, 1, Channel::JoinLine);
+        sleep(ms(50_000)).await;
+        assert_eq!(farm.members().len(), 4);
+    });
+}
+
+#[test]
+fn nor_if_others_are_starved_too() {
+    simulate(24, async || {
+        let (nodes, starved) = pick(&[(2, 2), (3, 2), (3, 3), (8, 3), (8, 4), (8, 8)]);
+        let farm = start(1, nodes).await;
+        starve(&farm, 0..starved, pick(&[300, 600]));
+        (0..nodes).for_each(|index| keep_waiting(&farm, index, Channel::Update));
+        sleep(ms(55_000)).await;
+        assert_eq!(farm.members().len(), nodes);
+    });
+}
+
+#[test]
+fn nor_if_the_disk_is_the_slow_part() {
+    simulate(12, async || {
+        let farm = start(1, 4).await;
+        slow_disk(&farm, pick(&[0, 100, 300]));
+        sim::set_link_delay(farm.host(1), farm.disk.host(), ms(300));
+        (0..4).for_each(|index| keep_waiting(&farm, index, Channel::Update));
+        sleep(ms(55_000)).await;
+        assert_eq!(farm.members().len(), 4);
+    });
+}
+
+#[test]
+fn nor_if_a_dead_node_may_be_the_cause() {
+    simulate(8, async || {
+        let farm = start(1, 4).await;
+        farm.replay_time.set(ms(60_000));
+        farm.host(3).kill();
+        starve(&farm, [1], 300);
+        let node = farm.node(1);
+        let _debt = farm.host(1).spawn(async move { node.owe(now()) }).await;
+        sleep(ms(40_000)).await;
+        assert_ne!(farm.node(1).why_stopped(), Some(Stopped::Starved));
+    });
+}
+
+/// Neither fault lasts long enough to cost it its place.
+#[test]
+fn a_machine_that_talked_without_the_disk_is_dark_only_from_when_it_fell_silent() {
+    simulate(16, async || {
+        let farm = start(1, 4).await;
+        keep_waiting(&farm, 1, Channel::Update);
+        sim::cut(farm.host(1), farm.disk.host());
+        sleep(ms(1200)).await;
+        for other in [0, 2, 3].map(|other| farm.host(other)) {
+            sim::cut(farm.host(1), other);
+            sim::cut(other, farm.host(1));
+        }
+        sleep(ms(800)).await;
+        sim::mend_all();
+        sleep(ms(10_000)).await;
+        assert_eq!(farm.members().len(), 4);
     });
 }

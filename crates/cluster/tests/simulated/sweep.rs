@@ -40,6 +40,8 @@ enum Load {
     StarvedOnTwoControllers,
     /// A message between two nodes takes up to so many milliseconds, which change every few seconds. The disk is as quick as ever.
     SlowNetwork(u64),
+    /// The same in a crowd, whose commands to the disk take up to a tenth of that.
+    Congested(u64),
     /// Each command takes so many milliseconds.
     SlowDisk(u32),
     /// A crowd shares processors, of which the worst is so many times too slow.
@@ -73,7 +75,7 @@ struct Trial {
 impl Trial {
     async fn start(load: Load) -> Self {
         let (nodes, victims) = match load {
-            Load::Crowded(_) => (CROWD, Vec::from_iter((8..CROWD).step_by(32))),
+            Load::Crowded(_) | Load::Congested(_) => (CROWD, Vec::from_iter((8..CROWD).step_by(32))),
             Load::Hiccup(victims, _) => (NODES, Vec::from_iter(1..=victims)),
             _ => (NODES, vec![1 + random() as usize % (NODES / 2 - 1)]),
         };
@@ -122,13 +124,17 @@ impl Trial {
                 farm.disk.set_faults(Faults { stall_every_ms: 2000, stall_ms: 700, ..Faults::default() });
                 self.freeze(seconds).await;
             }
-            Load::SlowNetwork(delay_ms) => {
+            Load::SlowNetwork(delay_ms) | Load::Congested(delay_ms) => {
+                let disk = matches!(load, Load::Congested(_)).then(|| farm.disk.host());
                 let hosts = Vec::from_iter((0..nodes + JOINERS).map(|index| farm.host(index)));
                 spawn(async move {
                     loop {
                         for (from, to) in hosts.iter().flat_map(|from| hosts.iter().map(move |to| (from, to)))
                         {
                             sim::set_link_delay(*from, *to, ms(random() % delay_ms));
+                        }
+                        for (from, to) in hosts.iter().filter_map(|host| Some((*host, disk?))) {
+                            sim::set_link_delay(from, to, ms(random() % delay_ms / 10));
                         }
                         sleep(ms(1000 + random() % 3000)).await;
                     }
@@ -315,6 +321,13 @@ fn among_the_starved_on_two_controllers() {
 #[test]
 fn on_a_slow_network() {
     sweep(4, &[Load::SlowNetwork(200), Load::SlowNetwork(400)], &FAULTS, PROMISED);
+}
+
+/// A first call takes longer than a survey, so most answers are still on their way at its end.
+#[test]
+fn a_full_network_is_not_taken_for_a_split_one() {
+    sweep(1, &[Load::Congested(3000), Load::Congested(8000)], &[Fault::Joiners], PROMISED);
+    sweep(1, &[Load::Congested(3000)], &[Fault::CutFromPeers], PROMISED * 2);
 }
 
 #[test]

@@ -138,6 +138,8 @@ pub(super) struct Giving {
     pub recall: Recall,
     /// The epoch of the keepers that asked for it, if any did.
     pub asked_by: Option<Epoch>,
+    /// The first tick after they did.
+    pub asked_at: Option<Instant>,
     /// Whether this node also wants to be rid of it.
     pub evicted: bool,
     pub step: Step,

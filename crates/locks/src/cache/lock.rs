@@ -170,6 +170,7 @@ impl Lock<'_> {
         let giving = self.traffic().giving.get_or_insert(Giving {
             recall,
             asked_by,
+            asked_at: None,
             evicted: false,
             step: Step::Deciding,
         });

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use allmend_env::{sleep, timeout};
+use allmend_env::{sim, sleep, timeout};
 use allmend_locks::Key;
 use allmend_locks::Mode::{Exclusive, Shared};
 
@@ -183,5 +183,29 @@ fn a_creator_is_recalled_though_some_keepers_remember_a_dead_reader_and_others_d
             writer.touch(key, Exclusive).await;
             assert_eq!(creator.locks.holds(key), None);
         }
+    });
+}
+
+/// It beats often enough for every other rule.
+#[test]
+fn a_starved_holder_that_cannot_hand_over_gives_way() {
+    story(4, async |_, nodes| {
+        let (holder, host) = (&nodes[1], nodes[1].host);
+        holder.touch(key(1), Exclusive).await;
+        sim::on_failpoint(move |at, step| {
+            (at == host && step == "locks.handoff.before_surrender").then_some(sim::Fault::Delay(ms(60_000)))
+        });
+        allmend_env::spawn(async move {
+            loop {
+                host.pause();
+                sleep(ms(400)).await;
+                host.resume();
+                sleep(ms(200)).await;
+            }
+        });
+        let began = sim::elapsed();
+        nodes[0].touch(key(1), Exclusive).await;
+        assert!(sim::elapsed() - began < ms(17_000), "it took {:?}", sim::elapsed() - began);
+        assert_eq!(holder.cluster.why_stopped(), Some(allmend_cluster::Stopped::Starved));
     });
 }

@@ -12,6 +12,7 @@ use allmend_format::slot::{Maturity, Sample};
 use allmend_format::view::{CHANGES_MAX, Roster, State};
 use allmend_format::{NodeId, Slot};
 
+use super::chance::{Answers, Link};
 use super::sides::Links;
 use super::{JUDGE_PATIENCE, candidates, length_limit, report_in, survey_time};
 use crate::cluster::Node;
@@ -51,16 +52,17 @@ pub(crate) async fn judge_surveys(node: Rc<Node>) {
             let is_young = node.me.clock.since(judge.began.watch) < timing.partition_after / 2;
             sleep(if is_young { timing.tick() / 3 } else { timing.beat }).await;
         }
-        let Judge { began, late_links, doubted, .. } = judge;
-        history.push(Past { began: began.watch, late_links, doubted });
+        let Judge { began, late_links, doubted, answers, .. } = judge;
+        history.push(Past { began: began.watch, late_links, doubted, missing: answers.missing() });
     }
 }
 
 /// What is remembered of a recent survey. See [`Judge`].
 struct Past {
     began: Duration,
-    late_links: BTreeSet<[Slot; 2]>,
+    late_links: BTreeSet<Link>,
     doubted: Vec<NodeId>,
+    missing: BTreeSet<Link>,
 }
 
 type History = Vec<Past>;
@@ -77,6 +79,8 @@ struct Judge<'a> {
     survey: u64,
     history: &'a History,
     began: Moment,
+    /// The candidates then.
+    at_start: Vec<NodeId>,
     first_look: Option<Moment>,
     silences: BTreeMap<NodeId, Silence>,
     /// How many heartbeats each has written since it last stood still for longer than a lease, or the strain, allows.
@@ -85,9 +89,10 @@ struct Judge<'a> {
     evidence: (usize, usize),
     evidence_since: Moment,
     /// The links that a report has lacked when a sound network would have brought the answer, lower slot first.
-    late_links: BTreeSet<[Slot; 2]>,
+    late_links: BTreeSet<Link>,
     /// Under strain, those that seem to be cut off.
     doubted: Vec<NodeId>,
+    answers: Answers,
 }
 
 impl<'a> Judge<'a> {
@@ -99,6 +104,7 @@ impl<'a> Judge<'a> {
             survey,
             history,
             began,
+            at_start: candidates(&node.me.views.roster()),
             silences,
             beats,
 
@@ -107,6 +113,7 @@ impl<'a> Judge<'a> {
             evidence_since: began,
             late_links,
             doubted: Vec::new(),
+            answers: Answers::default(),
         }
     }
 
@@ -132,6 +139,8 @@ impl<'a> Judge<'a> {
         let candidates = candidates(&roster);
         let mut reports = self.read_reports(&candidates).await?;
         let first_look = *self.first_look.get_or_insert(me.clock.moment());
+        let time = me.clock.age(first_look).working;
+        self.answers.note(&reports, time);
         let evidence = (reports.len(), reports.values().map(|report| report.heard.len()).sum());
         if evidence != self.evidence {
             (self.evidence, self.evidence_since) = (evidence, me.clock.moment());
@@ -188,16 +197,40 @@ impl<'a> Judge<'a> {
         judged.sort_unstable();
         let links = Links::new(&judged, &reports, Maturity::Final);
         let links = links.with_late(&self.late_links, self.history.iter().map(|past| &past.late_links));
-        let losers = match me.is_calm() {
-            true => links.losers(),
-            false => self.losers_under_strain(&links, &reports, is_complete),
-        };
+        let stated = judged.iter().map(|node| (node.slot, self.silences[node].stated_lateness())).collect();
+        let newcomers = judged.iter().filter(|node| self.at_start.binary_search(node).is_err());
+        let newcomers = BTreeSet::from_iter(newcomers.map(|node| node.slot));
+        let chance = self.answers.chance(
+            time,
+            stated,
+            &newcomers,
+            self.history.iter().rev().map(|past| &past.missing),
+        );
+        let mut losers = links.losers();
+        let apart = BTreeSet::from_iter(links.out_of_reach(&losers).iter().map(|node| node.slot));
+        let is_certain = |node: &NodeId| !chance.may_explain(node.slot, &apart, &me.timing);
+        if !losers.iter().all(is_certain) {
+            reached("a survey took missing answers for late ones");
+            if !is_late {
+                return Ok(());
+            }
+        }
+        match me.is_calm() {
+            true => losers.retain(is_certain),
+            false => losers = self.losers_under_strain(&links, &reports, is_complete, is_certain),
+        }
         self.close(&losers).await
     }
 
     /// Those who reach nobody that stays. Failing that it is one node, for a cut that lateness cannot explain, or that has lasted
     /// since the last survey.
-    fn losers_under_strain(&mut self, links: &Links, reports: &Reports, is_complete: bool) -> Vec<NodeId> {
+    fn losers_under_strain(
+        &mut self,
+        links: &Links,
+        reports: &Reports,
+        is_complete: bool,
+        is_certain: impl Fn(&NodeId) -> bool,
+    ) -> Vec<NodeId> {
         let (losers, heard) = (links.losers(), all_heard(reports));
         let is_prompt = |(node, report): &(&NodeId, &Sample)| {
             report.maturity == Maturity::Final
@@ -215,9 +248,9 @@ impl<'a> Judge<'a> {
         let alone = reports.iter().filter(|it| !heard.is_empty() && is_alone(it)).map(|(node, _)| *node);
         self.doubted = losers.iter().copied().chain(alone).collect();
 
-        let one = losers.iter().find(|node| is_complete || lacks_a_prompt_one(node));
-        let one = one.or_else(|| self.doubted.iter().find(|node| was_doubted(node)));
-        Some(links.out_of_reach(&losers))
+        let one = losers.iter().find(|node| (is_complete || lacks_a_prompt_one(node)) && is_certain(node));
+        let one = one.or_else(|| self.doubted.iter().find(|node| was_doubted(node) && is_certain(node)));
+        Some(Vec::from_iter(links.out_of_reach(&losers).into_iter().filter(&is_certain)))
             .filter(|all| !all.is_empty())
             .unwrap_or(Vec::from_iter(one.copied()))
     }

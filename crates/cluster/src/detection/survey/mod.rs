@@ -14,9 +14,11 @@
 //!   stopped beating (`rivals`).
 //! - **A tie goes against the node that has had trouble with more of its links.**
 //! - **Under strain a missing answer may only be late.** So those go who reach nobody that stays, and otherwise one node at most.
+//! - **So it may on a network that is full,** which no heartbeat need show. The answers that did come tell of that (`chance`).
 //! - **An early verdict needs a majority of all members, who are trusted, and whose own links have been sound throughout.** It goes
 //!   by no report whose writer the judge has not seen beating.
 
+mod chance;
 mod judge;
 mod report;
 mod rivals;

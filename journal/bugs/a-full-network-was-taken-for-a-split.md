@@ -1,0 +1,39 @@
+# A full network was taken for a split
+
+## How it showed
+
+When 1,024 nodes started on 64 machines, [one verdict evicted over 550](../checks/where-the-time-goes.md#1024-nodes-do-not-start) whose answers were only late. An earlier tester (a model) had seen 261 go in the same way.
+
+The simulator repeats it with 128 nodes, whose messages take a random time that changes every few seconds.
+
+| A message takes up to | Healthy nodes evicted before | After |
+|---|--:|--:|
+| 3 s | one in each survey | 0 |
+| 6 s | 12 in the first survey | 0 |
+| 10 s | over 20 in the first | 0 |
+| 0.8 s, among 16, over five kinds of fault | 7 in 100 runs, with only the first form of the fix | 1 in the 60 runs that were repeated |
+
+## Cause
+
+A survey ended at a fixed time, and took each answer that was still missing for a cut. Each node has only about eight links in a survey under strain, so some lack all their answers by chance. The judge never asked how long the other answers had taken.
+
+Also, a call was given up after 1 s. Where a round trip takes longer, no connection was ever made.
+
+## Fix
+
+The judge notes for how long each answer was missed (`survey/chance.rs`). If one that came took half as long as a node's have been missed, it takes the share of such slow and missing links for the chance of lateness.
+The node goes only if that explains what it lacks in less than one survey in a hundred. A link counts again for each survey in a row that misses it, so a real cut still ends.
+Links are compared only with those whose ends are no later on the disk. Otherwise a cut between two punctual nodes would last for as long as others stand still.
+
+The first attempt to connect stands for 3 s, while others are made beside it every 0.2 s.
+
+**Wrong guesses.** At first an answer was slow if it took half as long as the whole survey. A link to a newcomer is asked late, and needs four round trips, so that missed most cases among 16 nodes.
+Two special rules for newcomers then changed nothing. The judge had kept the answer of the slot's last tenant.
+
+## Test
+
+`sweep::a_full_network_is_not_taken_for_a_split_one`. Nothing was run on separate machines.
+
+## Cost
+
+A real cut on such a network can take several surveys. With messages of up to 3 s it took 21 to 36 s, against 24 to 50 before. On processors that are ten times too slow, the worst of four seeds took 56 s, against 42. Splits of 256 and 1,024 calm nodes take as long as before.
