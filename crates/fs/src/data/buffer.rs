@@ -25,7 +25,6 @@ pub(crate) struct Buffered {
     pub(super) due: RefCell<BTreeSet<(Instant, FileId)>>,
     /// Signalled when `started` stops being empty.
     pub(super) stirred: Notify,
-    pub(super) ration: super::out_of_place::Ration,
 }
 
 impl Buffered {

@@ -3,71 +3,57 @@
 //! **Such a write shows with its commit, whole, or never.** So its receipt says all, and no other node reads a part of it while
 //! its mount has no node. The old blocks are freed by the same transaction.
 //!
-//! An overwrite must not fail for want of space, nor cost anybody his trash. So where there is none to be had nearby, it goes in
-//! place (see `resumed`). So it does beyond a [`Ration`] on a thin disk, where the old blocks keep their storage until they are
-//! unmapped, and nobody knows how much is left.
+//! An overwrite must not fail for want of space, nor cost anybody his trash. So a node keeps a margin for it (`space/margin.rs`),
+//! and on a thin disk it reuses the storage that earlier ones have left (`space/vacated.rs`). If it finds no space even so, it goes
+//! in place (see `resumed`).
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::time::Duration;
 
-use allmend_env::{Bug, Instant, is_skipped, now, planted};
+use allmend_env::{Bug, is_skipped, planted};
 
 use super::blocks_of;
 use super::write::{MAPPINGS_PER_SPLIT, split_blocks};
 use crate::inode::tree::Tree;
 use crate::inode::{Exclusive, Moving};
+use crate::space::Reservation;
 use crate::{Fs, Result, interrupt};
 
-/// A node moves at most 8 MiB a minute on a thin disk.
-const RATION_BLOCKS: u64 = 2048;
-const RATION_PERIOD: Duration = Duration::from_secs(60);
-
-/// When the present period began, and how many blocks have been moved in it.
-#[derive(Default)]
-pub(super) struct Ration(Cell<(Instant, u64)>);
-
-impl Ration {
-    fn present(&self) -> (Instant, u64) {
-        Some(self.0.get()).filter(|(began, _)| began.elapsed() < RATION_PERIOD).unwrap_or((now(), 0))
-    }
-
-    pub fn spend(&self, moving: &Moving) {
-        let (began, blocks) = self.present();
-        self.0.set((began, blocks + moving.0.len() as u64));
-    }
-}
-
 impl Fs {
-    /// The blocks that the running call should move in order to write `bytes`, and the most space that this takes.
+    /// The blocks that the running call should move in order to write `bytes`, and how much `space` has grown for that. The write
+    /// takes `other_blocks` besides, of which `new_blocks` are for new data.
     pub(super) async fn plan_move(
         &self,
         locked: &Exclusive,
         tree: &Tree<'_>,
         bytes: Range<u64>,
+        space: &Reservation,
+        (new_blocks, other_blocks): (u64, u64),
     ) -> Result<(Moving, u64)> {
         // What lies past the size shows only with the commit anyway, so a log's last block stays where it is.
         let stored = bytes.start..bytes.end.min(locked.fields().size.get());
         if stored.is_empty()
             || interrupt::intent().is_none()
-            || self.is_out_of_space()
-            || self.journal.is_disk_full()
+            || self.is_room_wanted()
             || planted(Bug::OverwriteShowsEarly)
             || is_skipped("fs.write.move")
         {
             return Ok(Default::default());
         }
-        let (mappings, buffer) = (tree.mappings(blocks_of(stored)).await?, locked.buffer.borrow());
-        let is_unpaid = |block: &u64| buffer.as_ref().is_none_or(|it| !it.moving.0.contains(block));
+        let mappings = tree.mappings(blocks_of(stored)).await?;
+        let is_unpaid = |block: &u64| locked.buffer.borrow().as_ref().is_none_or(|it| !it.moving.blocks.contains(block));
         let written = || mappings.iter().filter(|it| it.written);
         let blocks = BTreeSet::from_iter(written().flat_map(|it| it.index..it.end()).filter(is_unpaid));
         let count = blocks.len() as u64;
-        if self.journal.is_on_thin_disk() && self.buffered.ration.present().1 + count > RATION_BLOCKS {
+        // Each mapping may lie in a leaf of its own, and be cut at both ends. The new blocks may all lie apart.
+        let tree_blocks = (2 * count.min(written().count() as u64) + count / MAPPINGS_PER_SPLIT) * split_blocks(tree);
+        // New data gets nothing from the margin.
+        if count == 0 || !space.ensure(new_blocks).and_then(|()| space.wish_for(other_blocks + tree_blocks + count))? {
             return Ok(Default::default());
         }
-        // Each mapping may lie in a leaf of its own, and be cut at both ends. The new blocks may all lie apart.
-        let splits = 2 * count.min(written().count() as u64) + count / MAPPINGS_PER_SPLIT;
-        Ok((Moving(blocks), count + splits * split_blocks(tree)))
+        let places = Box::pin(self.reuse_vacated(count)).await?;
+        let unplaced = count - places.iter().map(|it| it.extent().blocks).sum::<u64>();
+        Ok((Moving { blocks, places: RefCell::new(places.into()) }, unplaced + tree_blocks))
     }
 }

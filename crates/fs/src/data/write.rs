@@ -11,7 +11,7 @@ use allmend_journal::{Cover, Promise};
 use bytes::Bytes;
 
 use super::write_back::Order;
-use super::{BLOCK, Moving, blocks_of, joined};
+use super::{BLOCK, blocks_of, joined};
 use crate::durability::Withheld;
 use crate::inode::tree::Tree;
 use crate::inode::txn::Edit;
@@ -288,14 +288,9 @@ impl Fs {
         };
         let mut cover = Cover::Needless;
         let mut own_blocks = new_blocks + moved_blocks + tree_blocks;
-        let moving = match self.plan_move(locked, &tree, offset..end).await? {
-            (moving, blocks @ 1..) if space.wish_for(own_blocks + kept_blocks + blocks)? => {
-                own_blocks += blocks;
-                self.buffered.ration.spend(&moving);
-                moving
-            }
-            _ => Moving::default(),
-        };
+        let (moving, blocks_to_move) =
+            self.plan_move(locked, &tree, offset..end, space, (new_blocks, own_blocks + kept_blocks)).await?;
+        own_blocks += blocks_to_move;
         let moves = !moving.is_empty();
         let in_place = async || {
             allmend_env::reached("a thin disk had no room to move an overwrite");

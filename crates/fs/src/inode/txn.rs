@@ -61,6 +61,8 @@ pub(crate) struct Edit<'a> {
     pub dues: Vec<Due>,
     /// Whether it must be durable before any more of the file's data is written.
     pub precedes_data: bool,
+    /// Whether the data that it frees has moved on a thin disk. See `space/vacated.rs`.
+    pub vacates: bool,
     /// How many pages the ledger had when this began.
     ledger_pages: usize,
     /// `None` for a file that this edit creates.
@@ -118,6 +120,7 @@ impl<'a> Edit<'a> {
             is_implied: false,
             dues: Vec::new(),
             precedes_data: false,
+            vacates: false,
             ledger_pages: cache.ledger.borrow().pages(),
             locked,
             _birth: None,
@@ -390,7 +393,7 @@ impl InodeCache {
         for extent in edit.freed {
             match edit.freed_nodes.contains(&extent.start) {
                 true => self.pool.quarantine(extent, None),
-                false => self.pool.quarantine_data(extent, lsn),
+                false => self.pool.quarantine_data(extent, lsn, edit.vacates),
             }
         }
         changes.extend(edit.freed_nodes.into_iter().map(Change::Forget));

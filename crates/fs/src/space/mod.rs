@@ -13,6 +13,7 @@ mod groups;
 mod ledger;
 mod lock_waits;
 mod mapped;
+mod margin;
 mod orphan;
 mod overfull;
 mod pool;
@@ -30,6 +31,7 @@ mod treasurer;
 mod unanswered;
 mod unmap;
 mod usage;
+mod vacated;
 mod waiters;
 mod wishes;
 

@@ -8,7 +8,7 @@
 //! A block of *data* stays in quarantine until a checkpoint has passed its freeing. If the journal were damaged before
 //! that, a repair would give the file its old map back, and nothing in such a block says whose bytes it holds.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
@@ -19,8 +19,10 @@ use tokio::sync::{Mutex, Notify};
 
 use super::extent_set::ExtentSet;
 use super::mapped::{Mapped, Places};
+use super::margin::Margin;
 use super::runs::Runs;
 use super::thin::FullElsewhere;
+use super::vacated::Vacated;
 use super::waiters::Waiters;
 use crate::{Error, Result};
 
@@ -30,8 +32,10 @@ pub(crate) struct Pool {
     /// How many of the available blocks are promised to reservations.
     reserved_blocks: Cell<u64>,
     quarantine: RefCell<Vec<Freed>>,
-    /// The extents of data in quarantine, each with the transaction that freed it, oldest first.
-    data_quarantine: RefCell<VecDeque<(Lsn, Extent)>>,
+    /// The extents of data in quarantine, each with the transaction that freed it and whether it is [`Vacated`], oldest first.
+    data_quarantine: RefCell<VecDeque<(Lsn, Extent, bool)>>,
+    pub(super) vacated: Vacated,
+    pub(super) margin: Margin,
     /// How many extents are in quarantine, those being let out included.
     quarantined: Cell<usize>,
     /// Signalled when an extent goes into quarantine.
@@ -78,6 +82,8 @@ impl Pool {
             reserved_blocks: Cell::new(0),
             quarantine: RefCell::default(),
             data_quarantine: RefCell::default(),
+            vacated: Vacated::default(),
+            margin: Margin::default(),
             quarantined: Cell::new(0),
             quarantine_grew: Notify::new(),
             quarantine_turn: Mutex::new(()),
@@ -118,7 +124,7 @@ impl Pool {
 
     /// The most cells that the pool could come to need in the ledger without gaining a block.
     pub fn fragments(&self) -> usize {
-        self.available.borrow().len() + self.quarantined.get()
+        self.available.borrow().len() + self.quarantined.get() + self.vacated.ready.borrow().len()
     }
 
     pub(super) fn add(&self, extent: Extent) {
@@ -144,8 +150,9 @@ impl Pool {
     }
 
     /// The same for blocks of data, which transaction `lsn` frees.
-    pub fn quarantine_data(&self, extent: Extent, lsn: Lsn) {
-        self.data_quarantine.borrow_mut().push_back((lsn, extent));
+    pub fn quarantine_data(&self, extent: Extent, lsn: Lsn, is_vacated: bool) {
+        self.data_quarantine.borrow_mut().push_back((lsn, extent, is_vacated));
+        self.vacated.waiting_blocks.update(|blocks| blocks + u64::from(is_vacated) * extent.blocks);
         self.quarantined.update(|count| count + 1);
         self.stirred.notify_one();
         self.quarantine_grew.notify_one();
@@ -157,17 +164,22 @@ impl Pool {
         Some((data.front()?.0, data.back()?.0))
     }
 
-    /// [`Pool::fragments`], but for those that wait for a checkpoint.
+    /// [`Pool::fragments`], but for those that wait for a checkpoint or are kept apart.
     pub(super) fn fragments_at_hand(&self) -> usize {
-        self.fragments() - self.data_quarantine.borrow().len()
+        self.fragments() - self.data_quarantine.borrow().len() - self.vacated.ready.borrow().len()
     }
 
     /// Lets out the data of the transactions that are `checkpointed`.
     pub(super) fn end_data_quarantine(&self, checkpointed: impl Fn(Lsn) -> bool) {
-        while let Some((_, extent)) =
-            self.data_quarantine.borrow_mut().pop_front_if(|(lsn, _)| checkpointed(*lsn))
+        while let Some((_, extent, is_vacated)) =
+            self.data_quarantine.borrow_mut().pop_front_if(|(lsn, ..)| checkpointed(*lsn))
         {
-            self.end_quarantine(Freed { extent, tombstone: None });
+            if is_vacated {
+                self.quarantined.update(|count| count - 1);
+                self.vacated.end_quarantine(extent);
+            } else {
+                self.end_quarantine(Freed { extent, tombstone: None });
+            }
         }
     }
 
@@ -178,6 +190,20 @@ impl Pool {
     pub(super) fn end_quarantine(&self, freed: Freed) {
         self.quarantined.update(|count| count - 1);
         self.add(freed.extent);
+        self.fill_margin();
+    }
+
+    pub(super) fn resize_margin(&self, blocks: u64) {
+        self.reserved_blocks.update(|reserved| reserved + blocks - self.margin.blocks.replace(blocks));
+    }
+
+    /// Claims between one and `blocks` consecutive vacated blocks, if any are ready.
+    pub(super) fn claim_vacated(self: &Rc<Self>, blocks: u64) -> Option<Claim> {
+        let mut ready = self.vacated.ready.borrow_mut();
+        let fit = ready.best_fit(blocks).filter(|_| blocks > 0)?;
+        let extent = Extent { blocks: fit.blocks.min(blocks), ..fit };
+        ready.remove(extent, |_| {});
+        Some(Claim { pool: self.clone(), extent: Some(extent) })
     }
 
     /// The extents to give away, shortest first, so as to keep at most so many blocks and extents.
@@ -244,6 +270,8 @@ pub(crate) struct Reservation {
     extras: Cell<Extras>,
     /// What [`Reservation::wish_for`] has asked for in vain. `None` once the call has given up its wishes.
     pub(super) wished_blocks: Cell<Option<u64>>,
+    /// Set if some of it has come from the [`Margin`].
+    loan: OnceCell<Rc<()>>,
 }
 
 /// Whether a call uses space for something that it could do without.
@@ -263,6 +291,7 @@ impl Reservation {
             refused_blocks: Cell::new(0),
             extras: Cell::new(Extras::None),
             wished_blocks: Cell::new(Some(0)),
+            loan: OnceCell::new(),
         }
     }
 
@@ -309,6 +338,18 @@ impl Reservation {
         blocks <= self.blocks.get() + self.pool.spare_blocks() && self.ensure(blocks).is_ok()
     }
 
+    /// The same, with the margin for what the spare blocks lack.
+    pub(super) fn ensure_with_margin(&self, blocks: u64) -> bool {
+        let (lacking, margin) = (blocks.saturating_sub(self.blocks.get() + self.pool.spare_blocks()), &self.pool.margin);
+        let Some(left) = margin.blocks.get().checked_sub(lacking) else { return false };
+        if lacking > 0 {
+            env::reached("a wish was met from the margin");
+            self.pool.resize_margin(left);
+            _ = self.loan.set(margin.loan.clone());
+        }
+        self.try_ensure(blocks)
+    }
+
     /// Brings it as near to `blocks` as the pool allows.
     pub fn approach(&self, blocks: u64) {
         self.resize(blocks.min(self.blocks.get() + self.pool.spare_blocks()));
@@ -325,6 +366,7 @@ impl Reservation {
     pub fn transfer(&self, blocks: u64, other: &Self) {
         self.resize(self.blocks.get() - blocks);
         other.resize(other.blocks.get() + blocks);
+        self.loan.get().inspect(|loan| _ = other.loan.set(Rc::clone(loan)));
     }
 
     /// Claims a block for metadata. It comes from the back of an extent, leaving the front to a
@@ -360,6 +402,9 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.resize(0);
+        if self.loan.get().is_some() {
+            self.pool.fill_margin();
+        }
     }
 }
 
@@ -372,6 +417,13 @@ pub(crate) struct Claim {
 impl Claim {
     pub fn extent(&self) -> Extent {
         self.extent.expect("only `keep` empties a claim")
+    }
+
+    /// Takes off its first so many `blocks`, which must be fewer than it has.
+    pub fn split_to(&mut self, blocks: u64) -> Self {
+        let whole = self.extent();
+        self.extent = Some(Extent::between(whole.start + blocks, whole.end()));
+        Self { pool: self.pool.clone(), extent: Some(Extent { blocks, ..whole }) }
     }
 
     /// Keeps the blocks from going back. The caller's transaction must take them out of the ledger.

@@ -204,6 +204,7 @@ impl Allocator {
         if !self.is_trading() {
             return Err(Error::Stopped);
         }
+        self.tend_margin();
         self.end_quarantine().await?;
 
         let _gathering = pool.gathering.lock().await;

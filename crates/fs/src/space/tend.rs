@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{self as env, failpoint};
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 
 use super::Allocator;
 use super::groups::Busy;
@@ -47,13 +47,13 @@ impl Allocator {
     /// Lets freed blocks out of quarantine as soon as they may be used. Runs for as long as the node does.
     pub(crate) async fn tend_quarantine(self: Rc<Self>) {
         loop {
-            match self.pool.data_in_quarantine() {
-                None => self.pool.quarantine_grew.notified().await,
-                Some((first, _)) => tokio::select! {
-                    biased;
-                    () = self.pool.quarantine_grew.notified() => {}
-                    Ok(()) = self.journal.checkpointed(first) => {}
-                },
+            let first = self.pool.data_in_quarantine().map(|(first, _)| self.journal.checkpointed(first));
+            let due = self.pool.vacated.due.get().map(env::sleep_until);
+            tokio::select! {
+                biased;
+                Some(()) = OptionFuture::from(due) => self.pool.release_vacated(),
+                () = self.pool.quarantine_grew.notified() => {}
+                Some(Ok(())) = OptionFuture::from(first) => {}
             }
             let Some(turn) = self.background_turn() else { return };
             if let Err(error) = self.ease_quarantine().await {
@@ -71,6 +71,7 @@ impl Allocator {
         if self.is_room_wanted() {
             self.end_quarantine().await?;
         }
+        self.tend_margin();
         self.shed_surplus().await?;
         let (pool, target) = (&self.pool, self.pool.target_blocks);
         if self.lacks_runs(pool.target_in_runs() / 2) {
@@ -85,6 +86,7 @@ impl Allocator {
                 pool.frugal_until.set(env::now() + BARREN);
             }
         }
+        pool.fill_margin();
         Ok(())
     }
 
@@ -117,10 +119,12 @@ impl Allocator {
         if let Some((_, last)) = self.pool.data_in_quarantine() {
             self.journal.checkpoint(last).await?;
         }
+        self.pool.end_data_quarantine(|lsn| self.journal.is_checkpointed(lsn));
+        self.pool.release_vacated();
         self.ease_quarantine().await
     }
 
-    /// The same, but for the data that no checkpoint has passed yet.
+    /// The same, but for the data that no checkpoint has passed yet, and for vacated blocks.
     pub(super) async fn ease_quarantine(&self) -> Result<()> {
         self.pool.end_data_quarantine(|lsn| self.journal.is_checkpointed(lsn));
         let _turn = self.pool.quarantine_turn.lock().await;

@@ -1,10 +1,22 @@
 //! Space that a call is much better off with, and can do without.
 //!
-//! It is looked for in the groups that are to be had at once, and among the node's own frees. Nothing is called in for it from
-//! other nodes or from the trash, and no dead node is waited for.
+//! It is looked for in the groups that are to be had at once, in the node's [margin](super::margin), and among its own frees.
+//! Other nodes are asked only by one that has lost its margin. The trash gives nothing, and no dead node is waited for.
 
+use std::time::Duration;
+
+use allmend_env as env;
+
+use super::groups::is_stalled;
 use super::{Allocator, Reservation};
 use crate::{Error, Result};
+
+/// How long a wish waits for the calls that have the margin, and for other nodes. Either may be waiting for a silent one.
+const WAIT_MAX: Duration = Duration::from_secs(1);
+const POLL: Duration = Duration::from_millis(1);
+
+/// How long the other nodes are left alone once they have had nothing to give.
+const REST: Duration = Duration::from_secs(10);
 
 impl Reservation {
     /// Grows to at least `blocks`. False if the call must do without. `NoSpace` has `with_space` look for them, and try again.
@@ -31,28 +43,56 @@ impl Reservation {
 impl Allocator {
     /// Answers the open wish of `space`, whose call holds no lock.
     pub(super) async fn grant_or_deny(&self, space: &Reservation) -> Result<()> {
-        let blocks = space.wished_blocks.replace(Some(0)).unwrap_or_default();
-        let (Some(_turn), had) = (self.trading_turn(), space.blocks()) else {
-            space.give_up_wishes();
-            return Ok(());
-        };
-        let _gathering = self.pool.gathering.lock().await;
-        let wanted = || {
-            space.approach(blocks);
-            blocks - space.blocks()
-        };
-        if !self.pool.is_frugal() {
-            // A group that cannot be read is no reason to fail the call.
-            _ = self.borrow_any(wanted).await;
-        }
-        if wanted() > 0 && self.pool.data_in_quarantine().is_some() {
-            self.end_quarantine().await?;
-        }
-        if wanted() > 0 {
-            allmend_env::reached("a call did without the space that it had wished for");
-            space.approach(had);
+        let (blocks, had) = (space.wished_blocks.replace(Some(0)).unwrap_or_default(), space.blocks());
+        if !self.grant_nearby(space, blocks).await? && !self.grant_from_afar(space, blocks, had).await {
+            env::reached("a call did without the space that it had wished for");
             space.give_up_wishes();
         }
         Ok(())
+    }
+
+    async fn grant_nearby(&self, space: &Reservation, blocks: u64) -> Result<bool> {
+        let (Some(_turn), had) = (self.trading_turn(), space.blocks()) else { return Ok(false) };
+        if !self.pool.is_frugal() {
+            let _gathering = self.pool.gathering.lock().await;
+            let wanted = || {
+                space.approach(blocks);
+                blocks - space.blocks()
+            };
+            // A group that cannot be read is no reason to fail the call.
+            _ = self.borrow_any(wanted).await;
+            if wanted() == 0 {
+                return Ok(true);
+            }
+            space.approach(had);
+        }
+        let margin = &self.pool.margin;
+        let (_turn, began) = (margin.turn.lock().await, env::now());
+        while !space.ensure_with_margin(blocks) {
+            let is_lent = margin.is_lent() && began.elapsed() < WAIT_MAX;
+            if is_lent {
+                self.files()?.empty_buffers().await;
+                env::sleep(POLL).await;
+            }
+            self.end_quarantine().await?;
+            if !is_lent {
+                return Ok(space.ensure_with_margin(blocks));
+            }
+        }
+        Ok(true)
+    }
+
+    /// A successor begins with no margin, since another node has adopted what its predecessor had.
+    async fn grant_from_afar(&self, space: &Reservation, blocks: u64, had: u64) -> bool {
+        let margin = &self.pool.margin;
+        if !margin.is_kept() || env::now() < margin.resting_until.get() || is_stalled(&self.cluster.view()) {
+            return false;
+        }
+        let Ok(Ok(found)) = env::timeout(WAIT_MAX, self.wait_for_space(blocks - had)).await else {
+            margin.resting_until.set(env::now() + REST);
+            return false;
+        };
+        found.transfer(found.blocks(), space);
+        true
     }
 }

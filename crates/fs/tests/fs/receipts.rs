@@ -8,11 +8,12 @@ use allmend_env::sim::Fault;
 use allmend_env::{Task, sleep};
 use allmend_format::record::Ends;
 use allmend_fs::{
-    Allocate, Error, FileFlags, FileId, FileKind, Fs, IfExists, Intent, Interrupt, NewFile, Result, Root,
+    Allocate, Config, Error, FileFlags, FileId, FileKind, Fs, IfExists, Intent, Interrupt, NewFile, Result, Root,
     SetAttr, WriteAt,
 };
 
 use crate::rig::*;
+use crate::successors::rejoining;
 
 const BEFORE_COMMIT: &str = "journal.commit.before_write";
 const AFTER_COMMIT: &str = "journal.commit.after_write";
@@ -59,7 +60,11 @@ async fn write(fs: &Fs, file: FileId, at: WriteAt, data: &[u8]) -> Result<()> {
 
 /// Two nodes and a file with these `contents`, which the first holds and has nothing left to commit for.
 async fn file_with(rig: &Rig, contents: Vec<u8>) -> (Node, Node, FileId) {
-    let (victim, other) = (rig.mount().await, rig.mount().await);
+    file_of_node_with(rig, Config::default(), contents).await
+}
+
+async fn file_of_node_with(rig: &Rig, config: Config, contents: Vec<u8>) -> (Node, Node, FileId) {
+    let (victim, other) = (rig.mount_with(config).await, rig.mount().await);
     let file = victim.run(async move |fs| put(fs, fs.root(), "file", &contents).await.unwrap()).await;
     sleep(Duration::from_secs(10)).await;
     (victim, other, file)
@@ -228,7 +233,7 @@ fn an_overwrite_whose_commit_has_not_landed_comes_after_another_nodes() {
 }
 
 #[test]
-fn on_a_full_volume_one_that_may_have_shown_is_finished_unless_that_would_undo_a_later_one() {
+fn without_a_margin_on_a_full_volume_one_that_may_have_shown_is_finished_unless_that_would_undo_a_later_one() {
     let cases = [
         (BEFORE_COMMIT, Some(0), Ok("ours")),
         ("fs.write_back.before_data", None, Ok("ours")),
@@ -242,7 +247,7 @@ fn on_a_full_volume_one_that_may_have_shown_is_finished_unless_that_would_undo_a
 /// The overwrite is of a block that has been written, and of one that has only been set aside.
 fn read_amid_an_overwrite(is_full: bool) {
     on_volume(256 * MIB, async |rig| {
-        let (victim, other, file) = file_with(rig, vec![b'.'; 4096]).await;
+        let (victim, other, file) = file_of_node_with(rig, rejoining(false), vec![b'.'; 4096]).await;
         let extend = async move |fs: &Fs| {
             let (handle, _) = fs.open(file).await?;
             fs.allocate(&handle, Allocate::Reserve { keep_size: false }, 0, 8192).await
@@ -266,7 +271,43 @@ fn nobody_sees_a_part_of_an_overwrite_that_a_successor_finishes() {
 
 #[test]
 fn nor_on_a_full_volume() {
-    allmend_env::known_bug("a-finished-write-was-seen-torn", "seen torn", || read_amid_an_overwrite(true));
+    read_amid_an_overwrite(true);
+}
+
+/// Has one node after another overwrite tiles of a file, eight at a time and more than a thin disk's ration, and die in one more.
+fn overwrite_tiles(is_full: bool) {
+    const TILE: usize = MIB as usize;
+    on_volume(4096 * MIB, async |rig| {
+        let (mut victim, other, file) = file_of_node_with(rig, rejoining(false), vec![b'.'; 9 * TILE]).await;
+        fill_if(is_full, &other).await;
+        let tile = move |place: u64, value: u8| {
+            async move |fs: &Fs| write(fs, file, WriteAt::Offset(place * MIB), &vec![value; TILE]).await
+        };
+        for value in [b'a', b'b', b'c'] {
+            for _ in 0..4 {
+                let calls = (0..8).map(|place| Call::default().make(&victim, tile(place, value)));
+                futures::future::try_join_all(calls).await.unwrap();
+            }
+            let call = Call::default();
+            call.die_at(rig, &victim, SENT, tile(0, b'n')).await;
+            other.run(async move |fs| tile(8, value)(fs).await.unwrap()).await;
+            let seen = other.run(async move |fs| contents(fs, file).await).await;
+            assert!(seen == vec![value; 9 * TILE], "a write has shown before its commit");
+            victim = rig.mount_with(rejoining(true)).await;
+            call.make(&victim, tile(0, b'n')).await.unwrap();
+            assert!(other.run(async move |fs| contents(fs, file).await).await[..TILE] == vec![b'n'; TILE]);
+        }
+    });
+}
+
+#[test]
+fn nor_amid_heavy_overwriting_on_a_thin_disk() {
+    overwrite_tiles(false);
+}
+
+#[test]
+fn nor_if_the_volume_stays_full_through_several_takeovers() {
+    overwrite_tiles(true);
 }
 
 #[test]
