@@ -85,7 +85,7 @@ pub use allmend_format::{FileId, Plan};
 pub use allmend_journal::Ticket;
 pub use allmend_locks::{Mode, Pin};
 pub use certainty::Partial;
-pub use data::{CachedReader, Filled, Growth, Handle, Presence, joined};
+pub use data::{CachedReader, Filled, Growth, Handle, Presence, ReadLock, joined};
 pub use durability::{Commit, Unconfirmed};
 pub use error::{Error, Lack, Result, VolumeError};
 pub use export::FileHandles;

@@ -66,9 +66,12 @@ impl Fs {
     pub(super) fn resume_chase(&self, handle: &Handle) -> Option<Shared> {
         let kept = handle.begin_read().then(|| handle.chase.kept.take().upgrade()?.take())??;
         handle.chase.ends.set(0);
-        let is_good = now() < self.cluster.lease_end()
-            && self.expect_unfenced().and(self.expect_not_void(handle.file())).is_ok();
-        is_good.then_some(kept)
+        self.is_still_locked(&kept).then_some(kept)
+    }
+
+    /// Whether a lock that has been `kept` from an earlier read is as good as a new one.
+    pub(super) fn is_still_locked(&self, kept: &Shared) -> bool {
+        now() < self.cluster.lease_end() && self.expect_unfenced().and(self.expect_not_void(kept.id)).is_ok()
     }
 
     /// Locks the file of `handle` for a read.

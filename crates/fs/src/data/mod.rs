@@ -47,7 +47,7 @@ pub(crate) use mapper::Read;
 pub use presence::Presence;
 pub(crate) use presence::{Arrivals, Unregistered};
 pub(crate) use question::{Consulted, Inquiry};
-pub use read::joined;
+pub use read::{ReadLock, joined};
 pub use size_notice::Growth;
 pub use sums::Filled;
 pub(crate) use unheard::CatchingUp;

@@ -1,5 +1,6 @@
 //! Reading a file: the bytes on the disk, overlaid with buffered writes, and cut off at the size.
 
+use std::cell::Cell;
 use std::ops::{ControlFlow, Range};
 
 use allmend_env::failpoint;
@@ -23,6 +24,9 @@ pub fn joined(pieces: Vec<Bytes>) -> Bytes {
     <[Bytes; 1]>::try_from(pieces).map_or_else(|pieces| pieces.concat().into(), |[only]| only)
 }
 
+/// Keeps a file as a read has found it.
+pub struct ReadLock(Shared);
+
 impl Fs {
     /// Reads up to `length` bytes at `offset`. Fewer come only at the end of the file.
     #[allmend_env::boxed]
@@ -31,21 +35,40 @@ impl Fs {
     }
 
     /// [`Fs::read`], in the pieces that the cache has, which spares a copy.
-    #[allmend_env::boxed]
     pub async fn read_pieces(&self, handle: &Handle, offset: u64, length: usize) -> Result<Vec<Bytes>> {
+        Ok(self.read_on(handle, offset, length, None, false).await?.0)
+    }
+
+    /// The same for a part of a longer read, whose lock may have been `kept`. If that `may_go_on`, and the file has all these
+    /// bytes, the lock comes with them.
+    #[allmend_env::boxed]
+    pub async fn read_on(
+        &self,
+        handle: &Handle,
+        offset: u64,
+        length: usize,
+        kept: Option<ReadLock>,
+        may_go_on: bool,
+    ) -> Result<(Vec<Bytes>, Option<ReadLock>)> {
         failpoint("fs.read.begin").await;
+        let kept = Cell::new(kept.map(|it| it.0));
         restart_if_void(async || {
-            let locked = match self.resume_chase(handle) {
+            let kept = kept.take().filter(|it| self.is_still_locked(it));
+            let locked = match kept.or_else(|| self.resume_chase(handle)) {
                 Some(locked) => locked,
                 None => match self.consult_mapper(handle.file(), &Read { offset, length }).await? {
                     Consulted::Here(locked) => locked,
-                    Consulted::There(bytes) if bytes.len() <= length => return Ok(vec![bytes]),
+                    Consulted::There(bytes) if bytes.len() <= length => return Ok((vec![bytes], None)),
                     Consulted::There(_) => return Err(Error::Invalid),
                 },
             };
             let pieces = self.read_locked(&locked, offset, length, Some(&handle.stream)).await?;
+            // A piece that ends with the file is no exception, or the next could find what a write across the end has added.
+            if may_go_on && locked.size().saturating_sub(offset) >= length as u64 {
+                return Ok((pieces, Some(ReadLock(locked))));
+            }
             handle.chase.end_read(locked, offset, length);
-            Ok(pieces)
+            Ok((pieces, None))
         })
         .await
     }

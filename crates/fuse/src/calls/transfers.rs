@@ -33,7 +33,7 @@ impl Adapter {
             return self.fill(inode, &open, bytes, request).await;
         }
         let asked = Asked { open: &open, thread: request.header.thread, transfer, is_write: false };
-        let read = || self.read_direct(inode, &open, offset, size, request);
+        let read = || self.read_direct(inode, asked, request);
         if self.must_guard(asked) {
             return Box::pin(self.guard_transfer(asked, read(), |it| bytes_moved(abi::Opcode::Read, it)))
                 .await;
@@ -45,25 +45,24 @@ impl Adapter {
     async fn read_direct(
         &self,
         inode: &Inode,
-        open: &OpenFile,
-        offset: u64,
-        size: u32,
+        asked: Asked<'_>,
         request: &Request,
     ) -> Answer {
         failpoint("fuse.read.direct").await;
+        let TransferIn { offset, size, .. } = asked.transfer;
         let bytes = offset..offset + u64::from(size);
         let changes = inode.file.changes_beside_stores.get();
         // `fuse_direct_io` has written back only the pages of its own inode, and a store and a write may have come since.
         if inode.file.is_mapped() && (changes > 0 || inode.file.has_aliases()) {
             Box::pin(self.collect_stores_to(&inode.file, bytes.clone())).await;
         }
-        let read = async || self.fs.read_pieces(&open.handle, offset, size as usize).await.map_err(errno);
-        let mut data = read().await?;
+        let mut data = self.read_piece(asked).await?;
         if inode.file.changes_beside_stores.get() != changes {
             // It may show such a change, and not a store that came before that.
             reached("a read was made again with its pages kept away");
+            self.long_reads.end(asked.thread);
             let _changing = Box::pin(self.changing(&inode.file, Some(bytes))).await?;
-            data = Box::pin(read()).await?;
+            data = Box::pin(self.read_piece(asked)).await?;
         }
         if !self.pins.may_be_any() {
             return Ok(Reply::Pieces(data));

@@ -9,8 +9,11 @@ pub const MAJOR: u32 = 7;
 pub const MINOR: u32 = 39;
 pub const MINOR_OLDEST: u32 = 33;
 
-/// The largest read or write that the kernel sends in one request.
+/// The largest write that the kernel sends in one request.
 pub const TRANSFER_BYTES_MAX: usize = 1 << 20;
+
+/// The most that a `READ` is for. It is no round number, so that it tells of a longer call (see `calls/long_reads.rs`).
+pub const READ_BYTES_MAX: usize = TRANSFER_BYTES_MAX + 4096;
 
 /// The kernel refuses to read into a buffer that the largest write would not fit.
 pub const REQUEST_BYTES_MAX: usize = TRANSFER_BYTES_MAX + 4096;

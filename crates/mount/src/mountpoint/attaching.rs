@@ -4,7 +4,7 @@ use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
 
-use allmend_fuse::protocol::abi::TRANSFER_BYTES_MAX;
+use allmend_fuse::protocol::abi::READ_BYTES_MAX;
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags, MoveMountFlags, UnmountFlags};
 use rustix::mount::{fsconfig_create, fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen, move_mount};
@@ -67,7 +67,7 @@ pub fn mount(path: &Path, options: &Options, kind: Kind) -> io::Result<OwnedFd> 
 fn open_device(kind: Kind) -> io::Result<(OwnedFd, String)> {
     let device = rustix::fs::open("/dev/fuse", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;
     let mut settings = format!(
-        "fd={},rootmode=40000,max_read={TRANSFER_BYTES_MAX},user_id=0,group_id={},allow_other",
+        "fd={},rootmode=40000,max_read={READ_BYTES_MAX},user_id=0,group_id={},allow_other",
         device.as_raw_fd(),
         getegid().as_raw(),
     );

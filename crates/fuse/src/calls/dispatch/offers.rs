@@ -41,6 +41,8 @@ pub struct Offers {
 struct Offered {
     reader: CachedReader,
     file_flags: u32,
+    /// A read as long as this may have to keep the lock (`long_reads`).
+    piece_bytes_min: u64,
     /// `None` if any will do.
     threads: Option<FxHashSet<u32>>,
 }
@@ -48,7 +50,7 @@ struct Offered {
 impl Offered {
     fn read(&self, thread: u32, read: TransferIn) -> Option<Vec<Bytes>> {
         let holds =
-            self.file_flags == read.file_flags && self.threads.as_ref().is_none_or(|it| it.contains(&thread));
+            self.file_flags == read.file_flags && u64::from(read.size) < self.piece_bytes_min && self.threads.as_ref().is_none_or(|it| it.contains(&thread));
         holds.then(|| self.reader.read(read.offset, read.size as usize))?
     }
 }
@@ -134,6 +136,7 @@ impl Adapter {
         if self.offers.are_wanted.load(Relaxed)
             && self.stage.get() == Stage::Serving
             && !self.pins.may_be_any()
+            && !self.long_reads.go_on_through(number)
             && !self.must_guard(asked)
             && self.may_skip_admission(open.file().id)
             && let Some(reader) = self.fs.cached_reader(&open.handle)
@@ -145,7 +148,7 @@ impl Adapter {
                 threads.insert(thread);
                 threads
             });
-            readers.insert(number, Offered { reader, file_flags, threads });
+            readers.insert(number, Offered { reader, file_flags, piece_bytes_min: self.piece_bytes_min(), threads });
         }
     }
 
