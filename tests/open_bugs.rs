@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::io::Write;
-use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 use crate::common::{Farm, path_of};
@@ -31,26 +30,6 @@ fn a_lease_is_refused_for_a_file_that_another_node_has_open_for_writing() {
         let _writer = File::create(farm.path(1, "file")).unwrap();
         let lease = "import fcntl, os; fcntl.fcntl(os.open('0/file', 0), fcntl.F_SETLEASE, fcntl.F_RDLCK)";
         assert_ne!(farm.shell(&format!("python3 -c \"{lease}\" 2>&1 || true")), "", "it was granted");
-    });
-}
-
-#[test]
-fn a_long_read_sees_all_of_a_write_or_none() {
-    known_race("a-long-read-sees-half-a-write", "half of a record", || {
-        const MIB: usize = 1 << 20;
-        let farm = Farm::new(2);
-        std::fs::write(farm.path(0, "table"), vec![0; 2 * MIB]).unwrap();
-        let open = |node| File::options().read(true).write(true).open(farm.path(node, "table")).unwrap();
-        let ([writer, reader], mut buffer) = ([0, 1].map(open), vec![0; 2 * MIB]);
-        std::thread::scope(|scope| {
-            // The first request ends within the record, however the buffer is aligned.
-            let write = |value| writer.write_all_at(&[value; 16384], MIB as u64 - 8192).unwrap();
-            let writing = scope.spawn(move || (0..=u8::MAX).for_each(write));
-            while !writing.is_finished() {
-                assert_eq!(reader.read_at(&mut buffer, 0).unwrap(), 2 * MIB);
-                assert_eq!(buffer[MIB - 8192], buffer[MIB + 8191], "it has found half of a record");
-            }
-        });
     });
 }
 

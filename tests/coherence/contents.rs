@@ -141,3 +141,23 @@ fn without_invalidation_reads_would_be_stale() {
     put_back_times(&farm.path(0, "file"));
     assert_eq!(read_cached(&reader, 0, 3), b"old");
 }
+
+#[test]
+fn a_long_read_sees_all_of_a_write_or_none() {
+    const MIB: usize = 1 << 20;
+    let farm = Farm::new(2);
+    fs::write(farm.path(0, "table"), vec![0; 3 * MIB]).unwrap();
+    let ([writer, reader], mut buffer) =
+        ([0, 1].map(|node| read_write(&farm.path(node, "table"))), vec![0; 2 * MIB]);
+    std::thread::scope(|scope| {
+        // The first request ends within the record, however the buffer is aligned.
+        let write = |value| writer.write_all_at(&[value; 16384], MIB as u64 - 8192).unwrap();
+        let writing = scope.spawn(move || (0..=u8::MAX).for_each(write));
+        while !writing.is_finished() {
+            assert_eq!(reader.read_at(&mut buffer, 0).unwrap(), 2 * MIB);
+            assert_eq!(buffer[MIB - 8192], buffer[MIB + 8191], "it has found half of a record");
+        }
+    });
+    drop((writer, reader));
+    farm.finish();
+}

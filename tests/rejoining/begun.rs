@@ -49,6 +49,19 @@ fn a_change_of_names_is_made_once_whether_or_not_its_commit_had_landed() {
 }
 
 #[test]
+fn open_files_have_their_new_paths_after_an_exchange_that_a_successor_has_finished() {
+    let rig = Rig::new(&[]);
+    rig.shell("touch 0/x 0/y");
+    let open = "import ctypes; files = [os.open(it, os.O_RDONLY) for it in 'xy']
+def exchange():
+    assert ctypes.CDLL(None).renameat2(-100, b'x', -100, b'y', 2) == 0
+    os.stat('x'), os.stat('y')
+    return ' '.join(os.path.basename(os.readlink(f'/proc/self/fd/{it}')) for it in files)";
+    interrupt(&rig, (open, "exchange()"), "fuse.rename.made hold", "").expect(&["call: y x"]);
+    rig.finish();
+}
+
+#[test]
 fn an_append_is_made_once_whether_or_not_it_had_landed() {
     for step in [BEFORE_COMMIT, AFTER_COMMIT] {
         let rig = Rig::new(&[]);

@@ -69,3 +69,22 @@ fn a_job_goes_on_that_has_walked_past_a_strangers_lost_name() {
     assert!(job.wait().success() && stranger.wait().success());
     rig.finish();
 }
+
+#[test]
+fn nor_is_one_whose_copy_has_been_left_to_the_kernel() {
+    let rig = Rig::new(&[]);
+    rig.shell("mkdir 0/own 0/other; printf ab > 0/own/file");
+    let stranger = rig.job("os.chdir('other'); pause(); os.mkdir('sub')");
+    let job = rig.job(
+        "fd = os.open('own/file', os.O_RDWR); pause()
+say('at call'); attempt('copy', lambda: os.copy_file_range(fd, fd, 1, 0, 1)); pause('end')",
+    );
+    rig.set_failpoints(NO_COMMITS);
+    stranger.go("half");
+    rig.node(0).wait_for_failpoint("journal.commit.before_write");
+    kill_after_call(&rig, &job);
+    job.expect(&["copy: 1"]);
+    assert!(job.wait().success());
+    stranger.expect(&[]);
+    rig.finish();
+}

@@ -1,10 +1,12 @@
 //! What a crash would take just now, for the sake of those who would outlive it: jobs on a mount that rejoins, and other nodes.
 
+use std::rc::Rc;
+
 use allmend_format::FileId;
 use allmend_journal::Lsn;
 
 use crate::error::Result;
-use crate::inode::Exclusive;
+use crate::inode::{Exclusive, Inode};
 use crate::{Caller, Fs, interrupt};
 
 /// The transactions up to one point.
@@ -40,6 +42,18 @@ impl Drop for Withheld<'_> {
 }
 
 impl Fs {
+    /// Has a reader of any file wait until its last change is durable, so that no takeover can undo what he has seen. It is
+    /// for a node on which the maker of each change waits for that anyway.
+    pub fn show_only_durable_changes(&self) {
+        self.shows_only_durable.set(true);
+    }
+
+    /// Empties the buffer of `inode`, whose lock admits no writer just now. A failure is counted in the inode.
+    pub(crate) async fn write_back_beside_readers(&self, inode: &Rc<Inode>) {
+        let _alone = inode.buffer_gate().write_owned().await;
+        self.write_back(&Exclusive::without_guard(inode.clone())).await.ok();
+    }
+
     /// What a reader of `file` may have seen here, and a crash would undo.
     pub fn unconfirmed(&self, file: FileId) -> Option<Unconfirmed> {
         let inodes = self.inodes.borrow();

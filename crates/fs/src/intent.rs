@@ -102,6 +102,7 @@ pub struct Intent {
     inherited: Cell<Option<Outcome>>,
     /// What it has left unfinished after that.
     unfinished: RefCell<Option<Overwrite>>,
+    is_resumed: Cell<bool>,
     keep: Box<Keep>,
 }
 
@@ -110,8 +111,8 @@ type Keep = dyn Fn(&[u8]);
 impl Intent {
     /// Has `keep` called with the running call's notes whenever they change, for as long as the result lives.
     pub fn keep(keep: impl Fn(&[u8]) + 'static) -> Rc<Self> {
-        let (notes, inherited, unfinished) = Default::default();
-        let intent = Rc::new(Self { notes, inherited, unfinished, keep: Box::new(keep) });
+        let (notes, inherited, unfinished, is_resumed) = Default::default();
+        let intent = Rc::new(Self { notes, inherited, unfinished, is_resumed, keep: Box::new(keep) });
         interrupt::set_intent(&intent);
         intent
     }
@@ -259,12 +260,18 @@ impl Fs {
             (Some(_), None) => reached("a successor found a receipt"),
             (None, None) => reached("a successor found that there is no receipt"),
         }
+        intent.is_resumed.set(true);
         intent.inherited.set(outcome);
         intent.unfinished.replace(unfinished.clone());
         // A receipt does not last for ever, and this node too may end before the answer.
         let found = outcome.map(Note::Made).into_iter().chain(unfinished.map(Note::Overwriting));
         intent.change(|notes| *notes = found.collect());
         Ok(())
+    }
+
+    /// Whether an earlier node has begun the running call's change, whatever has come of that.
+    pub fn is_resuming(&self) -> bool {
+        interrupt::intent().is_some_and(|it| it.is_resumed.get())
     }
 
     /// Whether an earlier node has made the running call's change, so that nothing may refuse it any more.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use allmend_env::{Bug, known_bug};
+use allmend_env::Bug;
 use allmend_kernel_model::Change::{Mode, Modified, Owner, Size};
 use allmend_sim::steps::Call::{self, *};
 use allmend_sim::steps::{APPEND_ONLY, Case, IMMUTABLE, Scene, run};
@@ -33,7 +33,14 @@ const LARGE: Call = Write("a/f", 0..50_000, 1);
 const LONG_OUTAGE: Duration = Duration::from_secs(70);
 
 fn case(setup: &[Call], call: Call, rival: Call) -> Case {
-    Case { setup: setup.to_vec(), call, rival, outage: Duration::ZERO, last_step: None }
+    Case {
+        setup: setup.to_vec(),
+        call,
+        rival,
+        outage: Duration::ZERO,
+        last_step: None,
+        may_lose_its_file: false,
+    }
 }
 
 /// Returns how often each rare path was reached.
@@ -89,10 +96,11 @@ fn a_new_name_whose_file_is_freed_before_the_successor_comes() {
 
 #[test]
 fn nor_is_such_a_file_made_again_by_the_rest_of_its_open() {
-    known_bug("a-create-spun-after-a-takeover", "fuse.getattr.begin", || {
-        let [_, _, _, written, ..] = creations();
-        run(&Case { outage: LONG_OUTAGE, ..written }, OWN, None);
-    });
+    let [_, _, _, written, claimed, _] = creations();
+    check(
+        &[OWN],
+        [written, claimed].map(|case| Case { outage: LONG_OUTAGE, may_lose_its_file: true, ..case }),
+    );
 }
 
 #[test]

@@ -1,8 +1,10 @@
 //! What changes wait for on a mount that outlives its node. See `src/rejoining/steps/waits.rs`.
 
-use allmend_kernel_model::Change::Mode;
+use std::time::Duration;
+
+use allmend_kernel_model::Change::{Mode, Size};
 use allmend_sim::steps::Call::{self, *};
-use allmend_sim::steps::{Case, Scene, after_a_cut, beside_an_onlooker, round_trips};
+use allmend_sim::steps::{Case, Scene, after_a_cut, amid_a_long_read, beside_an_onlooker, round_trips};
 use libc::{O_EXCL, O_WRONLY};
 
 const OWN: Scene = Scene { shared: &[], is_owner: false, is_maker: true };
@@ -14,7 +16,14 @@ const NEIGHBOURS: usize = 3;
 const LARGE: Call = Write("a/f", 0..50_000, 1);
 
 fn case(setup: &[Call], call: Call) -> Case {
-    Case { setup: setup.to_vec(), rival: call.clone(), call, outage: Default::default(), last_step: None }
+    Case {
+        setup: setup.to_vec(),
+        rival: call.clone(),
+        call,
+        outage: Default::default(),
+        last_step: None,
+        may_lose_its_file: false,
+    }
 }
 
 fn changes_of_names() -> [Case; 6] {
@@ -67,4 +76,39 @@ fn a_job_that_looks_at_a_shared_directory_outlives_a_neighbours_change_there() {
     for case in changes_of_names() {
         ["a/f", "a/new"].into_iter().for_each(|path| beside_an_onlooker(&case, SHARED, path));
     }
+}
+
+#[test]
+fn a_job_that_looks_at_a_file_goes_on_though_a_neighbour_was_changing_it() {
+    let calls = [
+        Set("a/f", Mode(0o600)),
+        Set("a/f", Size(100)),
+        Set("a/f", Size(90_000)),
+        Allocate("a/f", 0, 0..90_000),
+        SetXattr("a/f", 1, 0),
+        Link("a/f", "b/f"),
+    ];
+    calls.into_iter().for_each(|call| beside_an_onlooker(&case(&[LARGE], call), OWN, "a/f"));
+    let source = || Write("b/source", 0..90_000, 2);
+    for call in [Copy("b/source", "a/f", 90_000), Rename("b/source", "a/f", 0)] {
+        beside_an_onlooker(&case(&[LARGE, source()], call), OWN, "a/f");
+    }
+}
+
+const MIB: u64 = 1 << 20;
+
+#[test]
+fn no_write_comes_between_the_pieces_of_a_long_read() {
+    // As a kernel cuts it that has pages enough, and one that has 256, for a buffer that begins within a page and at its start.
+    for (pieces, pause_ms) in [([MIB + 4096, MIB + 4096, 9], 500), ([MIB - 16, MIB, 16], 500), ([MIB; 3], 50)]
+    {
+        assert_eq!(amid_a_long_read(&pieces, Duration::from_millis(pause_ms)), 3, "{pieces:?}");
+    }
+}
+
+#[test]
+fn one_comes_after_a_short_read_and_is_kept_out_by_no_scan_or_idle_reader() {
+    assert_eq!(amid_a_long_read(&[MIB / 2; 3], Duration::from_millis(50)), 1);
+    assert_eq!(amid_a_long_read(&[MIB; 3], Duration::from_millis(200)), 1);
+    assert_eq!(amid_a_long_read(&[MIB; 40], Duration::from_millis(50)), 32);
 }

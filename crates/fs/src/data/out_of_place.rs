@@ -42,14 +42,18 @@ impl Fs {
             return Ok(Default::default());
         }
         let mappings = tree.mappings(blocks_of(stored)).await?;
-        let is_unpaid = |block: &u64| locked.buffer.borrow().as_ref().is_none_or(|it| !it.moving.blocks.contains(block));
+        let is_unpaid =
+            |block: &u64| locked.buffer.borrow().as_ref().is_none_or(|it| !it.moving.blocks.contains(block));
         let written = || mappings.iter().filter(|it| it.written);
         let blocks = BTreeSet::from_iter(written().flat_map(|it| it.index..it.end()).filter(is_unpaid));
         let count = blocks.len() as u64;
         // Each mapping may lie in a leaf of its own, and be cut at both ends. The new blocks may all lie apart.
-        let tree_blocks = (2 * count.min(written().count() as u64) + count / MAPPINGS_PER_SPLIT) * split_blocks(tree);
+        let tree_blocks =
+            (2 * count.min(written().count() as u64) + count / MAPPINGS_PER_SPLIT) * split_blocks(tree);
         // New data gets nothing from the margin.
-        if count == 0 || !space.ensure(new_blocks).and_then(|()| space.wish_for(other_blocks + tree_blocks + count))? {
+        if count == 0
+            || !space.ensure(new_blocks).and_then(|()| space.wish_for(other_blocks + tree_blocks + count))?
+        {
             return Ok(Default::default());
         }
         let places = Box::pin(self.reuse_vacated(count)).await?;

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::ops::Deref;
 use std::rc::{Rc, Weak};
 
-use allmend_env::{Bug, planted};
+use allmend_env::{Bug, Task, planted};
 use allmend_format::FileId;
 use allmend_journal::Lsn;
 use allmend_locks::{Guard, Mode};
@@ -15,7 +15,7 @@ use super::eviction::ByteCache;
 use super::fetch::Fetches;
 use super::history::History;
 use super::unanswered::Unanswered;
-use super::{Exclusive, Inode};
+use super::{Exclusive, Inode, Shared};
 use crate::space::Allocator;
 use crate::{KernelCache, Lock, Result};
 
@@ -35,6 +35,8 @@ pub struct InodeCache {
     pub(crate) last_new_path: Cell<Lsn>,
     /// The last transaction that is not [implied](super::txn::Edit::is_implied).
     pub(crate) last_essential: Cell<Lsn>,
+    /// See [`Fs::show_only_durable_changes`](crate::Fs::show_only_durable_changes).
+    pub(crate) shows_only_durable: Cell<bool>,
 }
 
 /// What the cache needs of the names and handles that lead to its files. Their owner owns the cache too.
@@ -50,6 +52,9 @@ pub(crate) trait Namespace: Deref<Target = InodeCache> {
 
     /// Returns once every kernel that has `file` open has its size.
     fn spread_size_of<'a>(&'a self, file: &'a Inode) -> LocalBoxFuture<'a, Result<()>>;
+
+    /// Empties the buffer of a file that a reader has `locked`. That goes on if the result is dropped.
+    fn write_back_for_reader(&self, locked: Shared) -> Task<Shared>;
 
     /// Hears that the entry `name` of `dir` is being read.
     fn note_read(&self, dir: FileId, name: &[u8]);
@@ -71,6 +76,7 @@ impl InodeCache {
             fetches: Rc::default(),
             last_new_path: Cell::default(),
             last_essential: Cell::default(),
+            shows_only_durable: Cell::default(),
         }
     }
 

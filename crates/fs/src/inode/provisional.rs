@@ -84,6 +84,12 @@ impl InodeCache {
         inode.rests_on.get().max(if has_survivors { inode.last_change.get() } else { Lsn::default() })
     }
 
+    /// The last transaction for which a reader of a file waits, with that locked. Those of a directory do not keep it locked.
+    pub(super) fn needed_to_read(&self, inode: &Inode) -> Lsn {
+        let waits = self.shows_only_durable.get() && !inode.id.is_directory();
+        if waits { inode.last_essential.get() } else { Lsn::default() }
+    }
+
     pub(super) async fn await_durable(&self, lsn: Lsn) -> Result<()> {
         if !self.journal.is_durable(lsn) {
             env::reached("an answer waited for a change to be durable");

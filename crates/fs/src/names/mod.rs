@@ -25,12 +25,13 @@ mod shown;
 mod unnamed;
 mod upgrades;
 
+use allmend_env::{Task, spawn};
 use allmend_format::FileId;
 use allmend_locks::Guard;
 use futures::future::LocalBoxFuture;
 pub(crate) use owner::CallId;
 
-use crate::inode::{Exclusive, Inode, Namespace};
+use crate::inode::{Exclusive, Inode, Namespace, Shared};
 use crate::{Fs, Result};
 
 pub(crate) use self::relink::Terms;
@@ -79,6 +80,14 @@ impl Namespace for Fs {
 
     fn spread_size_of<'a>(&'a self, file: &'a Inode) -> LocalBoxFuture<'a, Result<()>> {
         Box::pin(self.spread_size(file))
+    }
+
+    fn write_back_for_reader(&self, locked: Shared) -> Task<Shared> {
+        let fs = self.strong();
+        spawn(async move {
+            fs.write_back_beside_readers(&locked.inode).await;
+            locked
+        })
     }
 
     fn note_read(&self, dir: FileId, name: &[u8]) {

@@ -43,7 +43,9 @@ impl Margin {
 impl Pool {
     /// Brings the margin as near to its target as the spare blocks allow.
     pub(super) fn fill_margin(&self) {
-        self.resize_margin(self.margin.target_blocks.get().min(self.margin.blocks.get() + self.spare_blocks()));
+        self.resize_margin(
+            self.margin.target_blocks.get().min(self.margin.blocks.get() + self.spare_blocks()),
+        );
     }
 }
 
@@ -52,7 +54,10 @@ impl Allocator {
     pub(super) fn tend_margin(&self) {
         if self.orphans.spared.rejoins.get() {
             let nodes = self.cluster.view().members.len().max(1) as u64;
-            self.pool.margin.target_blocks.set(BLOCKS_MAX.min(self.superblock.space_blocks() / SHARE / nodes));
+            self.pool
+                .margin
+                .target_blocks
+                .set(BLOCKS_MAX.min(self.superblock.space_blocks() / SHARE / nodes));
             self.pool.fill_margin();
         }
     }

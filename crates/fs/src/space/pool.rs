@@ -340,7 +340,8 @@ impl Reservation {
 
     /// The same, with the margin for what the spare blocks lack.
     pub(super) fn ensure_with_margin(&self, blocks: u64) -> bool {
-        let (lacking, margin) = (blocks.saturating_sub(self.blocks.get() + self.pool.spare_blocks()), &self.pool.margin);
+        let (lacking, margin) =
+            (blocks.saturating_sub(self.blocks.get() + self.pool.spare_blocks()), &self.pool.margin);
         let Some(left) = margin.blocks.get().checked_sub(lacking) else { return false };
         if lacking > 0 {
             env::reached("a wish was met from the margin");

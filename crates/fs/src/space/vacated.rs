@@ -59,7 +59,9 @@ impl Allocator {
                 claims.push(claim);
             }
             match pool.data_in_quarantine() {
-                Some((_, last)) if blocks > 0 && waiting_blocks.get() > 0 => self.journal.checkpoint(last).await?,
+                Some((_, last)) if blocks > 0 && waiting_blocks.get() > 0 => {
+                    self.journal.checkpoint(last).await?
+                }
                 _ => return Ok(claims),
             }
             pool.end_data_quarantine(|lsn| self.journal.is_checkpointed(lsn));

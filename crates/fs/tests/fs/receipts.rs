@@ -8,8 +8,8 @@ use allmend_env::sim::Fault;
 use allmend_env::{Task, sleep};
 use allmend_format::record::Ends;
 use allmend_fs::{
-    Allocate, Config, Error, FileFlags, FileId, FileKind, Fs, IfExists, Intent, Interrupt, NewFile, Result, Root,
-    SetAttr, WriteAt,
+    Allocate, Config, Error, FileFlags, FileId, FileKind, Fs, IfExists, Intent, Interrupt, NewFile, Result,
+    Root, SetAttr, WriteAt,
 };
 
 use crate::rig::*;
@@ -233,7 +233,8 @@ fn an_overwrite_whose_commit_has_not_landed_comes_after_another_nodes() {
 }
 
 #[test]
-fn without_a_margin_on_a_full_volume_one_that_may_have_shown_is_finished_unless_that_would_undo_a_later_one() {
+fn without_a_margin_on_a_full_volume_one_that_may_have_shown_is_finished_unless_that_would_undo_a_later_one()
+{
     let cases = [
         (BEFORE_COMMIT, Some(0), Ok("ours")),
         ("fs.write_back.before_data", None, Ok("ours")),

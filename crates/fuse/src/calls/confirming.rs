@@ -18,6 +18,7 @@ use allmend_env::{failpoint, now};
 use allmend_fs::{FileId, Unconfirmed, WRITE};
 use rustix::io::Errno;
 
+use super::copying::DECLINED;
 use super::handles::{OpenFile, rights_for};
 use super::{Adapter, Answer, errno};
 use crate::cache::inodes::Inode;
@@ -88,11 +89,16 @@ impl Adapter {
         }
     }
 
-    /// Waits for every transaction that the refusal of a change to `inode` may rest on. False if it may rest on writes too.
-    pub(super) async fn confirm_refusal(&self, opcode: Opcode, inode: NodeId) -> bool {
-        !matches!(opcode, Opcode::Write | Opcode::Copy)
-            && self.file_of(inode).and_then(|it| self.fs.unconfirmed(it)) != Some(Unconfirmed::Writes)
-            && Box::pin(self.fs.commit_all()).await.is_ok()
+    /// Waits for all that the refusal of a change to `inode` may rest on, and says whether that is durable.
+    pub(super) async fn confirm_refusal(&self, opcode: Opcode, inode: NodeId, errno: Errno) -> bool {
+        // These tell the program nothing. They have the kernel look again, which must follow soon, or make the copy by itself.
+        if errno == Errno::STALE || opcode == Opcode::Copy {
+            return errno == Errno::STALE || errno == DECLINED;
+        }
+        match self.file_of(inode).filter(|it| self.fs.unconfirmed(*it) == Some(Unconfirmed::Writes)) {
+            Some(file) => self.confirms_at_once() && self.fs.confirm_writes(file).await.is_ok(),
+            None => Box::pin(self.fs.commit_all()).await.is_ok(),
+        }
     }
 
     /// Whether what `thread` writes through `open` must be confirmed at once, since a failed close would go unheard.

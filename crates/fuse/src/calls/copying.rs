@@ -28,7 +28,7 @@ const COPYING_MAX: Duration = Duration::from_secs(1);
 const BYTES_MAX: u64 = 2 << 30;
 
 /// Has the kernel make the copy.
-const DECLINED: Errno = Errno::OPNOTSUPP;
+pub(super) const DECLINED: Errno = Errno::OPNOTSUPP;
 
 impl Adapter {
     /// `inode` is the one that is written.

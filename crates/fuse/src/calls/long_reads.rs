@@ -70,7 +70,10 @@ impl LongReads {
 impl Adapter {
     /// The most that a request with all the pages that it can have is for, if it may run out of those first.
     fn bytes_of_all_pages(&self) -> Option<u64> {
-        self.cache.features.cuts_writes_at_pages.map(|pages| u64::from(pages) * self.cache.kernel.page_bytes())
+        self.cache
+            .features
+            .cuts_writes_at_pages
+            .map(|pages| u64::from(pages) * self.cache.kernel.page_bytes())
     }
 
     /// A shorter read is the last piece of its call, unless that has many segments.
@@ -83,13 +86,15 @@ impl Adapter {
     pub(super) async fn read_piece(&self, asked: Asked<'_>) -> Result<Vec<Bytes>, Errno> {
         let Asked { open, thread, transfer: TransferIn { handle, offset, size, .. }, .. } = asked;
         let size = u64::from(size);
-        let (is_full, is_whole_pages) = (size >= self.piece_bytes_min(), Some(size) == self.bytes_of_all_pages());
+        let (is_full, is_whole_pages) =
+            (size >= self.piece_bytes_min(), Some(size) == self.bytes_of_all_pages());
         // Only a call's first piece can begin within a page.
         let is_first = is_full && !is_whole_pages && size != READ_BYTES_MAX as u64;
         let earlier = self.long_reads.calls.borrow_mut().remove(&thread);
         let earlier = earlier.filter(|call| call.next == (handle, offset) && !is_first);
         let pieces_in_doubt = earlier.as_ref().map_or(Some(0), |call| call.pieces_in_doubt);
-        let pieces_in_doubt = pieces_in_doubt.filter(|_| is_whole_pages && size != READ_BYTES_MAX as u64).map(|it| it + 1);
+        let pieces_in_doubt =
+            pieces_in_doubt.filter(|_| is_whole_pages && size != READ_BYTES_MAX as u64).map(|it| it + 1);
 
         // The write-backs of a mapped file's pages need the lock, and the next piece may wait for those.
         let may_go_on = is_full && pieces_in_doubt != Some(PIECES_IN_DOUBT_MAX) && !open.file().is_mapped();

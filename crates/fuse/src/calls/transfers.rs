@@ -42,12 +42,7 @@ impl Adapter {
     }
 
     /// Reads past the page cache.
-    async fn read_direct(
-        &self,
-        inode: &Inode,
-        asked: Asked<'_>,
-        request: &Request,
-    ) -> Answer {
+    async fn read_direct(&self, inode: &Inode, asked: Asked<'_>, request: &Request) -> Answer {
         failpoint("fuse.read.direct").await;
         let TransferIn { offset, size, .. } = asked.transfer;
         let bytes = offset..offset + u64::from(size);

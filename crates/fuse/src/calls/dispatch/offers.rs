@@ -49,8 +49,9 @@ struct Offered {
 
 impl Offered {
     fn read(&self, thread: u32, read: TransferIn) -> Option<Vec<Bytes>> {
-        let holds =
-            self.file_flags == read.file_flags && u64::from(read.size) < self.piece_bytes_min && self.threads.as_ref().is_none_or(|it| it.contains(&thread));
+        let holds = self.file_flags == read.file_flags
+            && u64::from(read.size) < self.piece_bytes_min
+            && self.threads.as_ref().is_none_or(|it| it.contains(&thread));
         holds.then(|| self.reader.read(read.offset, read.size as usize))?
     }
 }
@@ -148,7 +149,10 @@ impl Adapter {
                 threads.insert(thread);
                 threads
             });
-            readers.insert(number, Offered { reader, file_flags, piece_bytes_min: self.piece_bytes_min(), threads });
+            readers.insert(
+                number,
+                Offered { reader, file_flags, piece_bytes_min: self.piece_bytes_min(), threads },
+            );
         }
     }
 

@@ -170,6 +170,7 @@ impl Adapter {
                 (Some(unread), Err(Errno::NOTCONN)) if self.is_serving() => *request = unread,
                 _ => {
                     admitted.is_working = true;
+                    let answer = succession.end_opening(request, answer);
                     break self.put_on_record(&admitted, opcode, kind, handle, request, answer);
                 }
             }
@@ -305,9 +306,8 @@ impl Adapter {
         if matches!(opcode, Opcode::Setlk | Opcode::Setlkw) && answer.is_ok() {
             self.ask_patience_for_lock().await;
         }
-        // `ESTALE` only has the kernel look again, which must follow soon.
-        if kind == Kind::Change && answer.as_ref().is_err_and(|errno| *errno != Errno::STALE) {
-            admitted.is_refusal_confirmed.set(self.confirm_refusal(opcode, request.inode()).await);
+        if let (Kind::Change, Err(errno)) = (kind, &answer) {
+            admitted.is_refusal_confirmed.set(self.confirm_refusal(opcode, request.inode(), *errno).await);
         }
         if matches!(answer, Err(Errno::IO)) && self.is_serving() {
             // The error may be the first sign of a fence.

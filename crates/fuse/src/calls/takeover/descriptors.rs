@@ -49,6 +49,8 @@ const IS_SOUND: u64 = 1 << 40;
 const IS_BETWEEN_CALLS: u64 = 1 << 41;
 /// A program runs through it, and its version is in the annex of programs.
 const HAS_VERSION: u64 = 1 << 48;
+/// It has come with its file, and its `open` may not have returned.
+const IS_OPENING: u64 = 1 << 49;
 /// These two are its [`RingRecord`].
 const MAY_BE_CONTINUED: u64 = 1 << 56;
 const IS_POSITION_IN_DOUBT: u64 = 1 << 57;
@@ -131,6 +133,10 @@ impl Descriptor {
 
     pub fn lose_write(self) {
         self.0.set(FLAGS, self.0.get(FLAGS) | HAS_LOST_WRITE);
+    }
+
+    pub fn set_opening(self, is: bool) {
+        self.0.set(FLAGS, self.0.get(FLAGS) & !IS_OPENING | if is { IS_OPENING } else { 0 });
     }
 
     pub fn bar(self) {
@@ -261,6 +267,9 @@ impl Adapter {
         for descriptor in succession.descriptors.borrow().values().filter(|it| self.can_store(**it)) {
             succession.watch_for_stores(*descriptor);
         }
+        for descriptor in succession.descriptors.borrow().values().filter(|it| it.has(IS_OPENING)) {
+            succession.openings.begin(descriptor.opener().thread, *descriptor);
+        }
         let entry = |it: &Descriptor| Some((it.locker().and(self.file_of(it.inode()))?, it.handle()));
         succession.lockers.replace(succession.descriptors.borrow().values().filter_map(entry).collect());
     }
@@ -299,6 +308,7 @@ impl Adapter {
                     self.record_stores_seen(inode, descriptor);
                 }
                 inode.inspect(|it| _ = succession.lockers.borrow_mut().remove(&(it.file.id, handle)));
+                succession.openings.release(handle);
                 return succession.remove_descriptor(handle);
             }
             (Opcode::Setlk | Opcode::Setlkw | Opcode::Flush | Opcode::Fsync, _, Some(handle)) => {
@@ -357,6 +367,9 @@ impl Adapter {
             succession.note_version(Descriptor(record), program.handle.version_at_open());
         }
         succession.descriptors.borrow_mut().insert(opened, Descriptor(record));
+        if opcode == Opcode::Create {
+            succession.openings.begin(request.header.thread, Descriptor(record));
+        }
         if self.can_store(Descriptor(record)) {
             succession.watch_for_stores(Descriptor(record));
         }

@@ -16,6 +16,7 @@
 //! - `dismissed` makes up for the calls that were failed while no node served.
 //! - `ends` finds the files that have grown without the kernel's knowledge.
 //! - `locks` keeps the table of advisory locks, and takes them back.
+//! - `openings` keeps an `open` from making its file twice.
 //! - `patience` puts off a fence that would cost jobs.
 //! - `programs` keeps what tells whether a running program was written to.
 //! - `second_tries` keeps the list of the renames that have been sent back.
@@ -33,6 +34,7 @@ mod handover;
 mod hearing;
 mod jobs;
 mod locks;
+mod openings;
 mod patience;
 mod programs;
 mod resuming;
@@ -108,6 +110,7 @@ pub struct Succession {
     has_barred_descriptors: Cell<bool>,
     /// The changes that an earlier process had begun, by the numbers of their requests.
     half_made: RefCell<FxHashMap<u64, begun::Mark>>,
+    openings: openings::Openings,
 }
 
 impl Succession {
@@ -153,7 +156,11 @@ impl Adapter {
             losses_told: Cell::default(),
             has_barred_descriptors: Cell::default(),
             half_made: RefCell::default(),
+            openings: Default::default(),
         });
+        if precautions.confirm_within.is_zero() {
+            self.fs.show_only_durable_changes();
+        }
         succession.note_heir(self.fs.cluster().me());
         self.restore_tables(&succession).await;
         self.index_descriptors(&succession);

@@ -17,12 +17,13 @@ use std::time::Duration;
 use allmend_env::sim::{self, Fault, Sim};
 use allmend_env::{Bug, Task, reached, sleep, spawn, timeout};
 use allmend_kernel_model::{Credentials, Result};
+use rustix::io::Errno;
 
 pub use self::call::Call;
 use self::call::{Caller, View};
 use self::local::Local;
 pub use self::local::{APPEND_ONLY, IMMUTABLE};
-pub use self::waits::{after_a_cut, beside_an_onlooker, round_trips};
+pub use self::waits::{after_a_cut, amid_a_long_read, beside_an_onlooker, round_trips};
 use super::{Hall, Seat};
 use crate::dice::{self, one_in};
 
@@ -59,6 +60,8 @@ pub struct Case {
     pub outage: Duration,
     /// The failpoint after which no step is tried.
     pub last_step: Option<&'static str>,
+    /// Whether the call may fail if the rival has found its change, since its file may have been freed while it is open.
+    pub may_lose_its_file: bool,
 }
 
 /// Where the locks are when the call begins.
@@ -244,6 +247,10 @@ impl Trial<'_> {
         if second.is_some_and(|it| !it.is_set.take()) {
             self.await_successor().await;
         }
+        let has_lost_file = self.case.may_lose_its_file
+            && expected.is_some()
+            && matches!(answer, Err(Errno::IO | Errno::STALE));
+        let answer = if has_lost_file { Ok(()) } else { answer };
         assert_eq!(answer, expected.unwrap_or_else(|| local.make(call.clone())), "{self}: the answer");
         for node in [VICTIM, RIVAL, BYSTANDER] {
             assert_eq!(self.view(node).await, local.view(), "{self}: what node {node} shows");

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use allmend_env::sim::{self, Fault, Sim};
 use allmend_env::{Task, sleep, timeout};
-use allmend_kernel_model::Result;
+use allmend_kernel_model::{Change, Result};
 use futures::future::join_all;
 
 use super::{BYSTANDER, Call, Case, Local, PATIENCE, RIVAL, Scene, Step, Trial, VICTIM};
@@ -113,6 +113,43 @@ pub fn beside_an_onlooker(case: &Case, scene: Scene, path: &'static str) {
         is_over.set(true);
         neighbour.await;
     });
+}
+
+/// Has one thread read these `pieces` of a file in order, with a `pause` after each. Another node begins to write after the first.
+/// Returns how many had been read when that write returned.
+pub fn amid_a_long_read(pieces: &[u64], pause: Duration) -> usize {
+    in_hall(async |hall| {
+        let call = Call::Write("a/f", 0..9, 2);
+        let case = Case {
+            setup: vec![Call::Write("a/f", 0..9, 1)],
+            rival: call.clone(),
+            call,
+            outage: Duration::ZERO,
+            last_step: None,
+            may_lose_its_file: false,
+        };
+        let trial = trial(hall, 0, &case, Scene { shared: &[], is_owner: false, is_maker: true });
+        trial.set_scene().await;
+        let longer = Call::Set("a/f", Change::Size(2 * pieces.iter().sum::<u64>()));
+        trial.make(VICTIM, &longer).await.expect("nothing has failed");
+        let (count, pieces) = (Rc::new(Cell::new(0)), pieces.to_vec());
+        let counter = count.clone();
+        let reader = trial.start(VICTIM, async move |caller| {
+            let (file, mut offset) = (caller.open("a/f", libc::O_RDWR).await?, 0);
+            for length in pieces {
+                offset += caller.process.read(&file, offset, length).await?.len() as u64;
+                counter.update(|count| count + 1);
+                sleep(pause).await;
+            }
+            caller.process.close(file).await
+        });
+        while count.get() == 0 {
+            sleep(LOOK_PERIOD).await;
+        }
+        trial.make(RIVAL, &case.rival).await.expect("nothing has failed");
+        let seen = count.get();
+        reader.await.map(|()| seen).expect("nothing has failed")
+    })
 }
 
 impl Trial<'_> {
