@@ -235,7 +235,8 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Two nodes took one slot on LIO](bugs/two-nodes-took-one-slot-on-lio.md)
 - [Many mappers keep a dead node's pages for longer than it has stated](bugs/many-mappers-outlast-a-dead-nodes-lease.md)
 - [Half a login stopped every fence on LIO](bugs/half-a-login-stopped-every-fence.md)
-- [A long read sees half of a write](bugs/a-long-read-sees-half-a-write.md)
+- [A long read saw half of a write](bugs/a-long-read-sees-half-a-write.md)
+- [A cached read ends short before its error](bugs/a-cached-read-ends-short-before-an-error.md)
 - [A write that succeeded was seen torn](bugs/a-finished-write-was-seen-torn.md)
 - [A create never returned after a takeover](bugs/a-create-spun-after-a-takeover.md)
 - [The turn of renames jammed](bugs/the-turn-of-renames-jammed.md)
@@ -273,6 +274,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [`fsync` confirmed a write that had died with its node](bugs/fsync-confirmed-a-write-that-died-with-its-node.md)
 - [A script went on after its step had lost something](bugs/a-script-outlived-its-steps-loss.md)
 - [A refused change barred its job at a takeover](bugs/a-refusal-barred-its-job.md)
+- [Exchanged files showed as deleted after a takeover](bugs/an-exchange-was-recorded-twice.md)
 - [A thin disk stays full for a minute after a takeover](bugs/a-thin-disk-stays-full-after-a-takeover.md)
 - [A bit that is flipped on the way slows a recovery](bugs/a-flipped-heartbeat-slows-a-recovery.md)
 - [A job that reads its own file by sendfile is barred](bugs/sendfile-barred-its-job.md)

@@ -19,8 +19,12 @@ Both loops of a create now end after 1,000 tries. An entry that stands for a fre
 
 `a_new_name_whose_file_is_freed_before_the_successor_comes`, in `tools/sim/tests/every_step.rs`, and `a_new_file_that_others_have_filled_and_freed_is_not_read_as_empty`, in `crates/fs/tests/fs/receipts.rs`.
 
-## What is left
+## The rest of the open
 
-The first of those found this. After the reply to a create, the same `open` may ask for the file's attributes. If the node dies just then, and the file is removed and freed in the outage, the answer is `ESTALE`.
-The kernel then starts the whole `open` again, which makes the file a second time. Nothing tells that request from an `fstat`, which must say `ESTALE`. To give the descriptor a new file, as above, would end it, and was not tried.
-`nor_is_such_a_file_made_again_by_the_rest_of_its_open` is expected to fail.
+The first of those found this. After the reply to a create, the same `open` asks for the file's attributes. If the node died just then, and the file was removed and freed in the outage, the answer was `ESTALE`.
+The kernel then started the whole `open` again, which made the file a second time.
+
+A descriptor that has come with its file is now marked until its thread's next request (`takeover/openings.rs`). If that is the check, and the file has gone, it says `EIO`, as for any change that fails though it was made.
+An `fstat` that comes first says the same. To give the descriptor a new file instead would take a change of an inode's file under the kernel, and was not built.
+
+`nor_is_such_a_file_made_again_by_the_rest_of_its_open` tests it. It now lets the call fail if the rival has found the file, and still demands that no node shows a second one.

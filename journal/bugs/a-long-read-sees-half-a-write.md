@@ -1,23 +1,48 @@
-# A long read sees half of a write
+# A long read saw half of a write
 
-This is open. A tester (a model) found it with no fault: each of 200 reads of 2 MiB had half of a record of 8 KiB that another node kept overwriting.
-Through a plain read-only descriptor that is now allowed, as on ext4. With `O_RDWR` or `O_DIRECT` it is not.
+A tester (a model) found it with no fault: each of 200 reads of 2 MiB had half of a record of 8 KiB that another node kept overwriting.
+Through a plain read-only descriptor that is allowed, as on ext4. With `O_RDWR` or `O_DIRECT` it is not.
 
 ## Cause
 
-`fuse_direct_io` cuts a read into requests of at most 1 MiB, and each takes the file's lock by itself.
+`fuse_direct_io` cuts a read into requests, and each took the file's lock by itself. A request does not say whether more of its call will follow.
 
-## Why it is not fixed
+## Fix
 
-None of these was built. A request does not say whether more of its call will follow, and a later piece looks just like the next call of a program that reads in order.
+**The lock stays from one piece to the next, and a piece is told by its length** (`fuse/src/calls/long_reads.rs`). The mount's `max_read` is now 1 MiB and 4 KiB, which no program is likely to ask for.
+
+| The request | It means | The lock is kept |
+|---|---|---|
+| 1 MiB and 4 KiB | More follows. | Until the thread's next request, for 1 s at most |
+| Less than a page short of all the pages that the kernel allows | The buffer begins within a page, and more follows. | The same |
+| Just 256 pages, if the kernel allows no more | Either. | The same, but for 0.1 s, and not beyond 32 such pieces |
+
+The tester's script, with `O_RDWR`, found 199 mixes in 200 reads before, and none after.
 
 | Option | Why not |
 |---|---|
 | Answer a later piece from the old state | If it is a new call, that is a stale read. |
-| End the call short, by `EINTR`, if the file has changed since the piece before | If it is a new call, a plain reader of a growing file gets `EINTR`. If not, many programs take a short read for the end, and the others read on and have the same mix. |
-| Keep the lock from one full request to the next | A scan would keep writers out until the file's end, and any limit on that brings the bug back. |
-| Look up the call's length in `/proc` | It would tell the two apart, but [no new look is to be added](../../CONTRIBUTING.md#rules). |
+| End the call short if the file has changed since the piece before | Many programs take a short read for the end, and the others read on and have the same mix. |
+| Keep the lock after every full request, with `max_read` at 1 MiB | A scan in calls of 1 MiB looks like one call, and keeps writers out. That is what the third row has to limit. |
+| Set `max_read` to 255 pages, which would end the doubt of the third row | An aligned read of 1 MiB would become two requests, and a takeover could come between them. |
+| Asynchronous direct I/O, which sends all pieces at once | `fuse_direct_read_iter` uses it only for asynchronous calls, and it does not mark the last piece either. |
+| Look up the call's length in `/proc` | [No new look is to be added](../../CONTRIBUTING.md#rules). |
 
-## Test
+## Cost
 
-`a_long_read_sees_all_of_a_write_or_none`, in `tests/open_bugs.rs`. It is a race, since other threads may answer a piece from the cache, past every failpoint.
+- A write waits for a whole read, as on XFS.
+- Without the packages' `fs.fuse.max_pages_limit`, it also waits up to 0.1 s after an aligned read of just 1 MiB, and for up to 32 of those if they follow each other through the file.
+- The threads that answer cached reads leave such pieces to the event loop.
+
+## What is left
+
+A read can still mix:
+
+- if its thread stands still between two pieces for longer than the lock is kept, or its node is replaced just then;
+- without that setting, if it is of over 32 MiB into an aligned buffer, or follows other such reads across a multiple of 32 MiB;
+- if it has so many segments that a request runs out of pages early, or its file has a writable mapping;
+- with that setting, on a mount that an earlier release has begun, since `max_read` is fixed when it is mounted.
+
+## Tests
+
+`a_long_read_sees_all_of_a_write_or_none`, in `tests/coherence/contents.rs`. `tools/sim/tests/waits.rs` has the pieces of each kind, and the limits on a writer's wait.

@@ -25,10 +25,22 @@ Now a look waits only for the file's lock, where it always could. The holder wai
 
 A look at a file waits for the commit of a write that is under way there. Beside one appender on its own node, a whole `cat` took 71 ms and not 34, in one run of each on an overloaded machine.
 
+## Every other change
+
+A look still counted during a truncate, a change of attributes, an allocation and a direct write. Testers (models) added a rename, a link and a copy, which killed the reader in 3, 14 and 11 of 25 takeovers,
+and [the filing of a note for the trash](../checks/a-tester-on-the-faster-system.md#finds). Each could have kept the lock too, but the next kind would have been forgotten.
+
+**So it is the reader who waits** (`load_at_once`, in `fs/src/inode/load.rs`). With the file locked for reading, he has its buffer written back as a handoff would, and waits for its last commit. That needs only the disk, and no other lock, which is what the first attempt lacked.
+Such a look then puts no job at stake. It holds unless `--confirm-within` is raised.
+
+A wrong guess: that the wait would be enough. A lookup gives up on a file's attributes after 30 ms and answers with the name alone, and that still counted as a look at the file.
+
+It costs a reader the rest of a neighbour's commit. A copy or a direct write that is being watched gets a commit for each look.
+
 ## What is left
 
-A look still counts during a truncate, a change of attributes, an allocation, and a write that has `O_DIRECT` or comes along with others.
+A fill of a file that may be mapped for writing takes the exclusive lock, and does not wait. So any look at such a file still counts, as does a seek for a hole or a list of attributes that a change overtakes before its reply.
 
-## Test
+## Tests
 
-`jobs_that_use_a_neighbours_log_go_on_though_a_line_was_under_way`, in `tests/rejoining/begun.rs`.
+`jobs_that_use_a_neighbours_log_go_on_though_a_line_was_under_way`, in `tests/rejoining/begun.rs`, and `a_job_that_looks_at_a_file_goes_on_though_a_neighbour_was_changing_it`, in `tools/sim/tests/waits.rs`.

@@ -8,4 +8,5 @@ By reading: a file's pages are stamped when they are filled, so `reopen_all` in 
 
 ## What is left
 
-It is open, and no fix was tried. The stamp would have to follow the node's own confirmed writes, and no others. It has shown only by chance, and has no test.
+Pages have since been dated by the version of the contents, which follows the node's own confirmed writes. After that, neither kills nor pauses of 1 s barred any of 160 such jobs.
+By reading, it is still possible if a write has landed and not been answered, and the pages did not go within the lease. It has no test.

@@ -7,7 +7,7 @@ It had three cores of a machine whose load was 60 to 200, and clusters of two to
 
 ## Finds
 
-Each has a program in `tests/known-bugs/rejoin_core/`, which passes with `--control`. Causes are from reading, and paths are below `crates/`. All but 6 take `--rejoin`.
+Each had a program in `tests/known-bugs/rejoin_core/`, which passed with `--control`. Causes are from reading, and paths are below `crates/`. All but 6 take `--rejoin`.
 
 | | Find | Promises | How often | Program |
 |---|---|---|---|---|

@@ -10,7 +10,7 @@ The machine was shared, at loads of 90 to 800, so times are rough. 5d4ea73c and 
 | 1 | **Synced data is lost** (B1, B4, B9). A file's creator keeps its lock while another node changes the file. It takes one kill, an eviction and one clean unmount. | 5d4ea73c | 48 of 188 files, twice; none without the kill | [Fixed](../bugs/a-dead-readers-row-hid-a-files-creator.md), and not seen at d8f28cab |
 | 2 | **Healthy nodes hang** (B7). Three of six nodes run for 4 ms in each 0.7 s. They can beat but hand over nothing, and are their own strain, so nobody fences them. A `stat` of their files still waited after 60 s. | The new verdict, 08a16786 | 3 of 3; 4 s at 5d4ea73c, and 11 s with one such node | [Fixed](../bugs/a-slow-node-never-beat-again.md). The wait is 24 s at 01d1594c |
 | 3 | A change that is asked for after a cut says `EIO`, beside nodes of 0.2.0 (R12). It had been begun without a read of the disk. | A saving in 287a3c18 | 24 of 24 calls; none at 5d4ea73c, or among new nodes only | [Taken out](../decisions/waits-of-a-change.md), and not seen at 3a59a8c1 |
-| 4 | In a tree with a trash, a job removes one of a file's two names and looks at the other. A takeover in the next few round trips kills it (R4). | 5d4ea73c and 01d1594c | 3 and 6 of 24 aimed kills; none without a trash | **Open:** [test](../../tests/known-bugs/takeovers/trash_kills_a_looker.py) |
+| 4 | In a tree with a trash, a job removes one of a file's two names and looks at the other. A takeover in the next few round trips kills it (R4). | 5d4ea73c and 01d1594c | 3 and 6 of 24 aimed kills; none without a trash | [Fixed](../bugs/a-neighbours-write-killed-readers.md#every-other-change) |
 
 The fourth was not traced. Probably the sweep's later work on the inode counts as a change that the job has seen.
 

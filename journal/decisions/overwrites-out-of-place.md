@@ -21,18 +21,32 @@ It holds only for calls that keep notes, so only with `--rejoin`, and not for st
 
 ## Space
 
-An overwrite must work on a full volume, and must not empty the trash. So its blocks are a *wish* (`space/wishes.rs`): they are looked for in the groups that are free to lock, and then among the node's own frees, which takes a checkpoint.
-No other node is asked. If that fails, or a thin disk refuses the new blocks, the write goes in place as before.
+An overwrite must work on a full volume, and must not empty the trash. So its blocks are a *wish* (`space/wishes.rs`): they are looked for in the groups that are free to lock, in the node's margin, and then among its own frees, which takes a checkpoint.
+If that fails, or a thin disk refuses the new blocks, the write goes in place as before.
+
+### Full volumes
+
+A node that rejoins keeps a *margin* of up to 2 MiB (`space/margin.rs`). It is only a count in its pool, so no format or protocol changes. A move takes from it and frees as much, and freed blocks fill it first.
+Overwrites take turns at it, a checkpoint each if they are large. All margins together are at most 0.2% of the volume, within the 0.5% at which it may count as full.
+
+Another node adopts a dead one's pool, margin and all. So a successor that finds no space nearby calls some in, for 1 s at most and never beside a silent node.
+
+| Not built | Why |
+|---|---|
+| Keep the margin whatever the pool has, as a debt | A call that wants three blocks would take over a hundred rounds to fill it first. |
+| Move to the margin, write in place, and move back | Trees would not grow, but every byte would be written twice. |
+| In place, note the old bytes' checksum, and finish a write whose sectors are all old or new | Another node may have read the new bytes and put the old ones back. |
 
 ### Thin disks
 
 The first form moved until the disk was full. A tester (a model) had one job overwrite a file of 32 MiB on a disk with 130 MiB to spare. The old blocks keep their storage until they are unmapped, so within 3 s
 the disk was full, **the trash was emptied,** and another node got `ENOSPC`. My guess that a refused write could simply go in place was wrong: the refusal itself has those effects.
 
-No node knows how much storage is left. So on a thin disk each moves at most 8 MiB a minute, and writes the rest in place, with the old bug. `nor_do_they_take_much_of_a_thin_disks_storage` tests that.
-Never to move there would give up the fix for light overwriters too, and the stand-in disk is always thin.
+No node knows how much storage is left. The second form moved 8 MiB a minute and wrote the rest in place, with the old bug.
 
-The better way was not built, for lack of time: when the ration is spent, take a checkpoint and move into the very blocks that have been left, which need no new storage.
+Now a node that has left 8 MiB behind takes a checkpoint, and moves into those very blocks, which need no new storage (`space/vacated.rs`). They go back to the pool after a minute, or when space is wanted.
+It takes more only for overwrites that are under way side by side. `nor_do_they_take_much_of_a_thin_disks_storage` tests that.
+Blocks that small overwrites have left are crumbs, and a large one that follows gets those.
 
 ## Several transactions
 

@@ -37,7 +37,7 @@ It has no model in spin. The order of a late request and a look at its receipt i
 
 ## What is left
 
-- **Bytes that are overwritten in place show before any commit.** That is now so only on a full volume, since [an overwrite gets new blocks](overwrites-out-of-place.md). If the node dies in between, another may read them and write over them, and to repeat the write would make it twice.
+- **Bytes that are overwritten in place show before any commit.** That is now so only without any space, since [an overwrite gets new blocks](overwrites-out-of-place.md). If the node dies in between, another may read them and write over them, and to repeat the write would make it twice.
   It is finished if nobody has changed the file's contents, or if those bytes are as it would leave them. Otherwise it says `EIO`. This is the one inference that remains.
   A copy that was overwriting always says `EIO`, since its source may have changed.
 - A creation whose file has been freed [cannot always be answered](../bugs/a-create-spun-after-a-takeover.md), and a directory's receipts go with it. Both take a removal by another node, and then 60 s or a full volume.

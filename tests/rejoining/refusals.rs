@@ -54,6 +54,21 @@ fn no_job_goes_on_that_was_refused_for_a_lost_name() {
 }
 
 #[test]
+fn a_job_goes_on_whose_lookup_has_given_up_on_a_file_that_a_stranger_was_changing() {
+    let rig = Rig::new(&[]);
+    rig.shell("printf old > 1/scene; ln 1/scene 1/other");
+    let stranger = rig.job("fd = os.open('other', os.O_RDONLY); pause(); os.fchmod(fd, 0o600)");
+    let job = rig.job("os.stat('.'); pause(); say('at call'); say(get('scene')); pause('end')");
+    rig.set_failpoints(NO_COMMITS);
+    stranger.go("half");
+    rig.node(0).wait_for_failpoint("journal.commit.before_write");
+    kill_after_call(&rig, &job);
+    job.expect(&["old"]);
+    assert!(job.wait().success() && stranger.wait().success());
+    rig.finish();
+}
+
+#[test]
 fn a_job_goes_on_that_has_walked_past_a_strangers_lost_name() {
     let rig = Rig::new(&[]);
     rig.shell("mkdir 0/shot; printf old > 0/shot/scene");

@@ -275,7 +275,7 @@ fn nor_on_a_full_volume() {
     read_amid_an_overwrite(true);
 }
 
-/// Has one node after another overwrite tiles of a file, eight at a time and more than a thin disk's ration, and die in one more.
+/// Has one node after another overwrite tiles of a file, eight at a time and more than a thin disk gives new storage for, and die in one more.
 fn overwrite_tiles(is_full: bool) {
     const TILE: usize = MIB as usize;
     on_volume(4096 * MIB, async |rig| {
@@ -316,7 +316,7 @@ fn overwrites_that_move_take_no_more_space_than_there_is() {
     on_volume(256 * MIB, async |rig| {
         let (node, other, file) = file_with(rig, vec![0; 8 * MIB as usize]).await;
         let mut expected = vec![0; 8 * MIB as usize];
-        // They write more than the volume's size, within a thin disk's ration, and cut the file into many extents.
+        // They write more than the volume's size, with pauses, and cut the file into many extents.
         for round in 0..1000 {
             if round % 24 == 0 {
                 sleep(Duration::from_secs(60)).await;

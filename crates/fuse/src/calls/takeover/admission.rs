@@ -383,6 +383,7 @@ impl Adapter {
         self.record_descriptor(succession, opcode, handle, shown, request, &answer);
         let inodes = [inode.as_deref(), found.as_deref()];
         let is_confirmed = is_refusal_confirmed.get()
+            || shown.is_some_and(|it| succession.shows_only_durable(opcode, it))
             || kind == Kind::Change && answer.is_ok() && !self.may_leave_to_close(opcode);
         if self.record_risks(succession, (opcode, kind), handle, inodes, request.header.thread, is_confirmed)
         {

@@ -253,6 +253,16 @@ fn is_part_of_walks(opcode: Opcode) -> bool {
     matches!(opcode, Lookup | Getattr | Statx | Getxattr | Access | Opendir)
 }
 
+impl Succession {
+    /// Whether such a request has waited for all that it shows of `inode`. What is not durable by its reply has come since, or has
+    /// been left out (`Fs::show_only_durable_changes`). A mapped file is read under the exclusive lock, which does not wait.
+    pub(super) fn shows_only_durable(&self, opcode: Opcode, inode: &Inode) -> bool {
+        self.precautions.confirm_within.is_zero()
+            && (is_part_of_walks(opcode) || matches!(opcode, Opcode::Open | Opcode::Read))
+            && !inode.file.is_mapped()
+    }
+}
+
 impl Adapter {
     /// Enters the job of `thread`, if the mount outlives its node. The result takes it out again.
     pub(in crate::calls) fn stake_job_of(&self, thread: u32, inode: NodeId) -> Option<impl FnOnce() + use<>> {
