@@ -15,7 +15,7 @@ For the same reason a missing receipt did not prove that nothing had happened. T
 
 ## Tests
 
-- `nobody_sees_a_part_of_an_overwrite_that_a_successor_finishes` and `an_overwrite_whose_commit_has_not_landed_comes_after_another_nodes`, in `crates/fs/tests/fs/receipts.rs`. `nor_on_a_full_volume` and the two after it have the margin and a thin disk. The first now mounts its node as one that rejoins, since no other keeps a margin.
+- `nobody_sees_a_part_of_an_overwrite_that_a_successor_finishes` and `an_overwrite_whose_commit_has_not_landed_comes_after_another_nodes`, in `crates/fs/tests/fs/receipts.rs`. `nor_on_a_full_volume` and the two after it have the margin and a thin disk. The first now has its node keep a margin, as a mount with `--rejoin` does.
 - `an_overwrite` and its neighbours in `tools/sim/tests/every_step.rs`. They catch the planted bug `overwrite-shows-early`.
 - `an_overwrite_shows_only_with_its_commit`, in `tests/rejoining/begun.rs`.
 

@@ -27,7 +27,8 @@ If that fails, or a thin disk refuses the new blocks, the write goes in place as
 ### Full volumes
 
 A node that rejoins keeps a *margin* of up to 2 MiB (`space/margin.rs`). It is only a count in its pool, so no format or protocol changes. A move takes from it and frees as much, and freed blocks fill it first.
-Overwrites take turns at it, a checkpoint each if they are large. All margins together are at most 0.2% of the volume, within the 0.5% at which it may count as full.
+Overwrites take turns at it, a checkpoint each if they are large. All margins together are at most 0.2% of the volume, within the 0.5% at which it may count as full. `df` shows them as free.
+The simulator's campaign allows only 8 free blocks at an `ENOSPC`, and failed while every node that rejoins kept one. Its nodes keep no notes, so they now have no margin, and it does not cover that. `receipts.rs` checks the bound.
 
 Another node adopts a dead one's pool, margin and all. So a successor that finds no space nearby calls some in, for 1 s at most and never beside a silent node.
 

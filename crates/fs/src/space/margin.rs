@@ -21,6 +21,7 @@ const SHARE: u64 = 512;
 pub(super) struct Margin {
     /// The pool counts these as reserved.
     pub blocks: Cell<u64>,
+    pub is_kept: Cell<bool>,
     target_blocks: Cell<u64>,
     /// Each reservation that has some of it has a copy of this.
     pub loan: Rc<()>,
@@ -31,10 +32,6 @@ pub(super) struct Margin {
 }
 
 impl Margin {
-    pub fn is_kept(&self) -> bool {
-        self.target_blocks.get() > 0
-    }
-
     pub fn is_lent(&self) -> bool {
         Rc::strong_count(&self.loan) > 1
     }
@@ -50,9 +47,15 @@ impl Pool {
 }
 
 impl Allocator {
+    /// Has this node keep a margin. Only one whose calls keep [notes](crate::Intent) has any use for it.
+    pub fn keep_margin(&self) {
+        self.pool.margin.is_kept.set(true);
+        self.pool.stirred.notify_one();
+    }
+
     /// Sizes the margin for the present number of nodes, and fills it.
     pub(super) fn tend_margin(&self) {
-        if self.orphans.spared.rejoins.get() {
+        if self.pool.margin.is_kept.get() {
             let nodes = self.cluster.view().members.len().max(1) as u64;
             self.pool
                 .margin

@@ -85,7 +85,10 @@ impl Allocator {
     /// A successor begins with no margin, since another node has adopted what its predecessor had.
     async fn grant_from_afar(&self, space: &Reservation, blocks: u64, had: u64) -> bool {
         let margin = &self.pool.margin;
-        if !margin.is_kept() || env::now() < margin.resting_until.get() || is_stalled(&self.cluster.view()) {
+        if !margin.is_kept.get()
+            || env::now() < margin.resting_until.get()
+            || is_stalled(&self.cluster.view())
+        {
             return false;
         }
         let Ok(Ok(found)) = env::timeout(WAIT_MAX, self.wait_for_space(blocks - had)).await else {

@@ -8,8 +8,8 @@ use allmend_env::sim::Fault;
 use allmend_env::{Task, sleep};
 use allmend_format::record::Ends;
 use allmend_fs::{
-    Allocate, Config, Error, FileFlags, FileId, FileKind, Fs, IfExists, Intent, Interrupt, NewFile, Result,
-    Root, SetAttr, WriteAt,
+    Allocate, Error, FileFlags, FileId, FileKind, Fs, IfExists, Intent, Interrupt, NewFile, Result, Root,
+    SetAttr, WriteAt,
 };
 
 use crate::rig::*;
@@ -60,11 +60,18 @@ async fn write(fs: &Fs, file: FileId, at: WriteAt, data: &[u8]) -> Result<()> {
 
 /// Two nodes and a file with these `contents`, which the first holds and has nothing left to commit for.
 async fn file_with(rig: &Rig, contents: Vec<u8>) -> (Node, Node, FileId) {
-    file_of_node_with(rig, Config::default(), contents).await
+    file_of(rig, rig.mount().await, contents).await
 }
 
-async fn file_of_node_with(rig: &Rig, config: Config, contents: Vec<u8>) -> (Node, Node, FileId) {
-    let (victim, other) = (rig.mount_with(config).await, rig.mount().await);
+/// A node as the adapter sets it up for a mount that rejoins.
+async fn with_margin(rig: &Rig, is_successor: bool) -> Node {
+    let node = rig.mount_with(rejoining(is_successor)).await;
+    node.run(async |fs| fs.keep_margin()).await;
+    node
+}
+
+async fn file_of(rig: &Rig, victim: Node, contents: Vec<u8>) -> (Node, Node, FileId) {
+    let other = rig.mount().await;
     let file = victim.run(async move |fs| put(fs, fs.root(), "file", &contents).await.unwrap()).await;
     sleep(Duration::from_secs(10)).await;
     (victim, other, file)
@@ -196,6 +203,8 @@ async fn fill_if(is_full: bool, node: &Node) {
                     end += step;
                 }
             }
+            let usage = fs.statfs().await.unwrap();
+            assert!(usage.free_blocks < usage.blocks / 400, "it is refused beside free space: {usage:?}");
         };
         node.run(fill).await;
     }
@@ -248,7 +257,7 @@ fn without_a_margin_on_a_full_volume_one_that_may_have_shown_is_finished_unless_
 /// The overwrite is of a block that has been written, and of one that has only been set aside.
 fn read_amid_an_overwrite(is_full: bool) {
     on_volume(256 * MIB, async |rig| {
-        let (victim, other, file) = file_of_node_with(rig, rejoining(false), vec![b'.'; 4096]).await;
+        let (victim, other, file) = file_of(rig, with_margin(rig, false).await, vec![b'.'; 4096]).await;
         let extend = async move |fs: &Fs| {
             let (handle, _) = fs.open(file).await?;
             fs.allocate(&handle, Allocate::Reserve { keep_size: false }, 0, 8192).await
@@ -279,7 +288,8 @@ fn nor_on_a_full_volume() {
 fn overwrite_tiles(is_full: bool) {
     const TILE: usize = MIB as usize;
     on_volume(4096 * MIB, async |rig| {
-        let (mut victim, other, file) = file_of_node_with(rig, rejoining(false), vec![b'.'; 9 * TILE]).await;
+        let (mut victim, other, file) =
+            file_of(rig, with_margin(rig, false).await, vec![b'.'; 9 * TILE]).await;
         fill_if(is_full, &other).await;
         let tile = move |place: u64, value: u8| {
             async move |fs: &Fs| write(fs, file, WriteAt::Offset(place * MIB), &vec![value; TILE]).await
@@ -294,7 +304,7 @@ fn overwrite_tiles(is_full: bool) {
             other.run(async move |fs| tile(8, value)(fs).await.unwrap()).await;
             let seen = other.run(async move |fs| contents(fs, file).await).await;
             assert!(seen == vec![value; 9 * TILE], "a write has shown before its commit");
-            victim = rig.mount_with(rejoining(true)).await;
+            victim = with_margin(rig, true).await;
             call.make(&victim, tile(0, b'n')).await.unwrap();
             assert!(other.run(async move |fs| contents(fs, file).await).await[..TILE] == vec![b'n'; TILE]);
         }

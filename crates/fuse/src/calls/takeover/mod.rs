@@ -158,6 +158,7 @@ impl Adapter {
             half_made: RefCell::default(),
             openings: Default::default(),
         });
+        self.fs.keep_margin();
         if precautions.confirm_within.is_zero() {
             self.fs.show_only_durable_changes();
         }
