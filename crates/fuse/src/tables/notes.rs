@@ -48,6 +48,8 @@ pub enum Note {
     WrittenAhead,
     /// The threads whose renames have been sent back.
     SecondTries,
+    /// Some of those, each with the ending of the name under which it is to find a private inode.
+    SecondTargets,
     /// A request with this number, which the kernel cannot send again.
     Request(u64),
 }
@@ -60,6 +62,7 @@ impl Note {
             Self::Barred => 1,
             Self::Bequest => 2,
             Self::Closes => 3,
+            Self::SecondTargets => 6,
             Self::Strays => 8,
             Self::Renamed => 10,
             Self::Estate => 12,

@@ -110,9 +110,16 @@ impl Retries {
         threads.get(&thread).is_some_and(|retry| thread != 0 || retry.since.elapsed() < UNSEEN_RETRY_MAX)
     }
 
-    /// Notes that an earlier node has sent `thread` back.
-    pub fn inherit(&self, thread: u32) {
-        self.threads.borrow_mut().insert(thread, Retry::new(None, None));
+    /// Notes that an earlier node has sent `thread` back, perhaps from a target whose name has this `ending`.
+    pub fn inherit(&self, thread: u32, ending: Option<u64>) {
+        self.threads
+            .borrow_mut()
+            .insert(thread, Retry::new(ending.map(|it| Target::new(it, Vec::new())), None));
+    }
+
+    /// What a successor needs for that.
+    pub fn ending_for(&self, thread: u32) -> Option<u64> {
+        Some(self.threads.borrow().get(&thread)?.target.as_ref()?.ending)
     }
 
     /// Notes that the second try of `thread` has ended.
