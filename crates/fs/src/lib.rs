@@ -97,7 +97,7 @@ pub use mkfs::{
     find_occupant, mkfs, mkfs_for, mkfs_on, read_either_place, read_superblock, refuse_silent_nodes,
 };
 pub use mount::Config;
-pub use names::{Bookmark, CREATE_TRIES_MAX, FileRename, LINKS_MAX, NewName, Place, Turn};
+pub use names::{Bookmark, CREATE_TRIES_MAX, FileRename, Followers, LINKS_MAX, NewName, Place, Turn};
 pub use permissions::{
     ANY_GROUP, Caller, Capability, EXECUTE, Permissions, READ, Root, TO_APPEND, User, WRITE,
 };

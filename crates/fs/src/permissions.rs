@@ -53,9 +53,14 @@ pub trait Caller {
     }
 
     /// Whether the call has the [`Turn`](crate::Turn), or needs none. If not, a rename that turns out to move a directory which
-    /// other kernels may have, or a file that they have open, fails with [`Error::Displaced`].
+    /// other kernels may have, or a file that they have open, fails with [`Error::Displaced`] unless it gets its [`Caller::followers`].
     fn has_turn(&self) -> bool {
         true
+    }
+
+    /// Where such a rename is to gather the nodes that pledge to follow it, if it may do without the turn.
+    fn followers(&self) -> Option<&std::rc::Rc<crate::Followers>> {
+        None
     }
 
     /// Whether reads of a file wait while it writes there. The write then fails with [`Error::SilentPages`] instead of waiting.

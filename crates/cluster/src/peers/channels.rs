@@ -168,6 +168,14 @@ pub enum Channel {
     GatherHeld = 237,
     /// The same of these nodes only.
     RelayHeld = 238,
+    /// This rename of mine is about to move this file. Will you follow, whatever you rename yourself?
+    Pledge = 239,
+    /// Answer once this rename of yours has ended.
+    OutlastRename = 240,
+    /// Your forwarded call has its names locked, and moves this file. Will all follow?
+    GatherPledges = 241,
+    /// From a successor: ask me for the pledges that your renames need.
+    AskForPledges = 242,
     /// For a node that has had a file mapped for writing: record any copy into it that has been lost. Have you?
     LostCopies = 243,
 }
@@ -225,6 +233,10 @@ impl Channel {
             | Self::HasNoTrust
             | Self::Entering
             | Self::Moving
+            | Self::Pledge
+            | Self::OutlastRename
+            | Self::GatherPledges
+            | Self::AskForPledges
             | Self::Freed
             | Self::Shrinking
             | Self::Raise

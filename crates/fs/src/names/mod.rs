@@ -15,6 +15,7 @@ mod moves;
 mod open_files;
 mod owner;
 mod passing;
+mod pledges;
 mod prefetch;
 mod relink;
 mod remove;
@@ -37,10 +38,11 @@ pub(crate) use self::relink::Terms;
 pub(crate) use self::remove::Keeping;
 pub(crate) use entries::check_name;
 pub use make::{CREATE_TRIES_MAX, LINKS_MAX};
-pub use moves::{Place, Turn};
+pub use moves::Place;
 pub use open_files::FileRename;
 pub use owner::Bookmark;
 pub use owner::NewName;
+pub use pledges::{Followers, Turn};
 
 /// What a node knows of directories, besides the inodes whose locks it has.
 #[derive(Default)]
@@ -58,6 +60,7 @@ pub(crate) struct Directories {
     pub hushes: owner::Hushes,
     pub shown: shown::Shown,
     moves: moves::Moves,
+    pledges: pledges::Pledges,
     upgrades: upgrades::Upgrades,
     journals: passing::Journals,
     walks: prefetch::Walks,

@@ -7,25 +7,24 @@
 //! A node that has only just registered looks for itself. Earlier releases do not, so while the volume may have such
 //! members, all nodes are told.
 //!
-//! One that is silent is not waited for. The message still reaches it if it lives. Any other is, however long it takes, so
-//! only the node that has the [`Turn`] may keep locks of its kernel meanwhile.
+//! One that is silent is not waited for. The message still reaches it if it lives. Any other is, however long it takes.
+//! `pledges` keeps two renames from waiting for each other.
 //!
 //! They are told beforehand too, and if the mover dies before it has told them more, they look for themselves.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_cluster::{Standing, View};
+use allmend_cluster::Standing;
 use allmend_env::{failpoint, is_skipped, sleep, spawn, timeout};
 use allmend_format::{FileId, NodeId};
-use allmend_locks::{Guard, Mode};
 use futures::FutureExt;
 use futures::future::join_all;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
+use super::{CallId, Followers};
 use crate::inode::Exclusive;
 use crate::volume::NoAnswer;
 use crate::{Caller, Error, Fs, Lock, Result, intent, peers};
@@ -64,19 +63,14 @@ pub(crate) struct Moves {
     entered: RefCell<FxHashSet<FileId>>,
 }
 
-/// The right to make a rename that other kernels must follow.
-pub struct Turn {
-    _guard: Guard,
-}
-
 /// False for a call that an earlier node may have made, which cannot start again.
 pub(super) fn takes_turns() -> bool {
     intent::inherited().is_none() && !is_skipped(WAITING)
 }
 
 impl Fs {
-    /// Whether a call must have the [`Turn`] to move `dir`.
-    pub fn needs_turn_to_move(&self, dir: FileId) -> bool {
+    /// Whether a call that moves `dir` may have to wait for other kernels.
+    pub fn must_be_followed(&self, dir: FileId) -> bool {
         takes_turns() && !self.is_only_here(dir)
     }
 
@@ -86,20 +80,26 @@ impl Fs {
             && !self.directories.moves.entered.borrow().contains(&dir)
     }
 
-    /// Fails if `caller` lacks the [`Turn`] that it takes to move `file`. A call that an `asker` has forwarded always needs it
-    /// for a directory, since the owner has a kernel too.
-    pub(super) async fn expect_turn(
+    /// Fails if `caller` may not wait for the kernels that must follow a move of `file`. A call that has been `forwarded` always has
+    /// some for a directory, since the owner has a kernel too.
+    pub(super) async fn expect_followers(
         &self,
         file: &Exclusive,
         caller: &dyn Caller,
-        asker: Option<NodeId>,
+        forwarded: Option<CallId>,
     ) -> Result<()> {
         let is_lacking = !caller.has_turn()
             && match file.id.is_directory() {
-                true => asker.is_some() || self.needs_turn_to_move(file.id),
-                false => takes_turns() && self.is_open_beyond(file, asker).await?,
+                true => forwarded.is_some() || self.must_be_followed(file.id),
+                false => takes_turns() && self.is_open_beyond(file, forwarded.map(|id| id.asker)).await?,
             };
-        if is_lacking { Err(Error::Displaced) } else { Ok(()) }
+        let may_wait = match (forwarded, caller.followers()) {
+            _ if !is_lacking => true,
+            (Some(id), _) => Box::pin(self.have_pledges_gathered((id.asker, id.serial), file.id)).await,
+            (None, Some(followers)) => self.gather_pledges(followers, file.id, None).await,
+            (None, None) => false,
+        };
+        may_wait.then_some(()).ok_or(Error::Displaced)
     }
 
     /// For a node that is about to give its kernel `dir`, and that has had no word from any holder of its lock. Until the creator
@@ -108,12 +108,6 @@ impl Fs {
         if let Some(creator) = dir.creator().filter(|it| self.cluster.view().standing(*it).is_some()) {
             self.tell(creator, peers::ENTERING, &dir).await;
         }
-    }
-
-    /// Waits for the [`Turn`]. The caller must hold no lock.
-    #[allmend_env::boxed]
-    pub async fn turn_to_move(&self) -> Result<Turn> {
-        Ok(Turn { _guard: self.take_lock(Lock::Moving.key(), Mode::Exclusive).await? })
     }
 
     /// Tells the other nodes that this one is about to move `dir`.
@@ -126,10 +120,13 @@ impl Fs {
     }
 
     /// Tells the other nodes that a directory has come to `place`. The caller must hold no lock, since they will look.
-    /// False if one that is present there was silent.
+    /// Without `followers`, it waits for all that are present. False if one that is present there was silent.
     #[allmend_env::boxed]
-    pub async fn announce_move(&self, place: &Place) -> bool {
+    pub async fn announce_move(&self, place: &Place, followers: Option<&Followers>) -> bool {
         failpoint("fs.move.before_announcing").await;
+        if let Some(followers) = followers {
+            return self.tell_followers(followers, peers::MOVED, place).await;
+        }
         let tell_listed = async || self.tell_all(place.dir, peers::MOVED, place).await;
         self.is_only_here(place.dir)
             || self
@@ -154,15 +151,19 @@ impl Fs {
             if self.is_only_here(dir) {
                 return true;
             }
-            let listed = timeout(LISTING_MAX, self.locks.holders(Lock::Presence(dir.block()).key())).await;
-            if let Ok(Ok(mut present)) = listed {
-                let is_other =
-                    |it: &NodeId| *it != self.cluster.me() && self.cluster.view().standing(*it).is_some();
-                present.extend(dir.creator().filter(|it| is_other(it) && !present.contains(it)));
+            if let Ok(Some(present)) = timeout(LISTING_MAX, self.present_in(dir)).await {
                 return !join_all(present.iter().map(|node| tell(*node))).await.contains(&false);
             }
         }
         self.tell_everybody(dir, tell).await
+    }
+
+    /// The other nodes that are present in `dir`. `None` if this one has stopped.
+    pub(super) async fn present_in(&self, dir: FileId) -> Option<Vec<NodeId>> {
+        let mut present = self.locks.holders(Lock::Presence(dir.block()).key()).await.ok()?;
+        let is_other = |it: &NodeId| *it != self.cluster.me() && self.cluster.view().standing(*it).is_some();
+        present.extend(dir.creator().filter(|it| is_other(it) && !present.contains(it)));
+        Some(present)
     }
 
     /// Starts to `tell` every node, and waits for those present in `dir`.
@@ -197,14 +198,12 @@ impl Fs {
         question: peers::Question<Q, bool>,
         news: &Q,
     ) -> bool {
-        let is_silent = |view: &Rc<View>| view.standing(node).is_none_or(Standing::is_silent);
-        let mut views = self.cluster.views();
         loop {
             let answer = tokio::select! {
                 biased;
                 answer = self.ask(node, question, news) => answer,
                 _ = self.cluster.stopped() => return false,
-                _ = views.wait_for(is_silent) => return false,
+                () = self.until_silent(node) => return false,
                 true = async { is_skipped(WAITING) } => return false,
             };
             match answer {
@@ -214,9 +213,30 @@ impl Fs {
         }
     }
 
+    pub(super) async fn until_silent(&self, node: NodeId) {
+        _ = self.cluster.views().wait_for(|view| view.standing(node).is_none_or(Standing::is_silent)).await;
+    }
+
+    /// Whether `mover` has said that it will move `dir`, and no more.
+    pub(super) fn has_intention(&self, mover: NodeId, dir: FileId) -> bool {
+        self.directories.moves.intentions.borrow().get(&mover).is_some_and(|dirs| dirs.contains(&dir))
+    }
+
+    /// Notes that `mover` has set out to move `dir`.
+    pub(super) fn note_intention(&self, mover: NodeId, dir: FileId) {
+        let mut intentions = self.directories.moves.intentions.borrow_mut();
+        let dirs = intentions.entry(mover).or_insert_with(|| {
+            spawn(self.outlive(mover));
+            VecDeque::new()
+        });
+        dirs.truncate(INTENTIONS_MAX - 1);
+        dirs.push_front(dir);
+    }
+
     /// Hears of moves elsewhere, and answers whether the kernel has followed.
     pub(crate) fn serve_moves(&self) {
         self.serve_upgrades();
+        self.serve_pledges();
         self.serve(peers::ENTERING, async |fs, _, dir: FileId| {
             let mut entered = fs.directories.moves.entered.borrow_mut();
             entered.extend(fs.could_be_directory(dir).then_some(dir));
@@ -224,13 +244,7 @@ impl Fs {
             true
         });
         self.serve(peers::MOVING, async |fs, mover, dir: FileId| {
-            let mut intentions = fs.directories.moves.intentions.borrow_mut();
-            let dirs = intentions.entry(mover).or_insert_with(|| {
-                spawn(fs.outlive(mover));
-                VecDeque::new()
-            });
-            dirs.truncate(INTENTIONS_MAX - 1);
-            dirs.push_front(dir);
+            fs.note_intention(mover, dir);
             true
         });
         self.serve(peers::MOVED, async |fs, mover, place: Place| {

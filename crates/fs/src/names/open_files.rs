@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::inode::Exclusive;
 use crate::peers::{Channel, Question};
-use crate::{Fs, Lock, Result};
+use crate::{Followers, Fs, Lock, Result};
 
 const RENAMED: Question<FileRename, bool> = Question::new(Channel::FileRenamed).since(13);
 
@@ -31,9 +31,12 @@ impl Fs {
             || self.locks.pinners(file.guard()).await?.into_iter().any(|node| Some(node) != asker))
     }
 
-    /// Tells the other nodes of `rename`. The caller must hold no lock. False if one that may have a file open was silent.
+    /// Tells the other nodes of `rename`, or its `followers`. The caller must hold no lock. False if one that may have a file open was silent.
     #[allmend_env::boxed]
-    pub async fn announce_rename(&self, rename: &FileRename) -> bool {
+    pub async fn announce_rename(&self, rename: &FileRename, followers: Option<&Followers>) -> bool {
+        if let Some(followers) = followers {
+            return self.tell_followers(followers, RENAMED, rename).await;
+        }
         let tell_listed = async || {
             let mut nodes = Vec::new();
             for file in rename.files.into_iter().flatten() {
@@ -47,7 +50,7 @@ impl Fs {
         self.tell_between_upgrades(tell_listed, async |_| true).await
     }
 
-    async fn possible_openers(&self, file: FileId) -> Vec<NodeId> {
+    pub(super) async fn possible_openers(&self, file: FileId) -> Vec<NodeId> {
         let key = Lock::File(file).key();
         if self.locks.is_unheard_of(key) {
             return Vec::new();

@@ -275,7 +275,7 @@ impl Fs {
         let labels = [from_dir, to_dir].map(|dir| scope.inode(dir).fields().handed_down());
         for target in [Some(moved), swapped].into_iter().flatten() {
             self.quotas.check_rename(target.file, &scope.inode(target.file).fields(), labels)?;
-            self.expect_turn(scope.inode(target.file), caller, forwarded.map(|(id, _)| id.asker)).await?;
+            self.expect_followers(scope.inode(target.file), caller, forwarded.map(|(id, _)| id)).await?;
         }
         let mut keeping = Keeping { tree: None, age: self.age_of_vacant(to_dir, to) };
         if let (Rename::Replace, Some(replaced)) = (rule, other) {

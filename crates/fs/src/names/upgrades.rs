@@ -22,7 +22,7 @@ const UPGRADING: Question<(), bool> = Question::new(Channel::Upgrading).since(13
 
 #[derive(Default)]
 pub(super) struct Upgrades {
-    as_successor: Cell<Option<ListPin>>,
+    as_successor: RefCell<Option<ListPin>>,
     warnings: Cell<u64>,
     /// That count and the members, from just before a listing that has found no pin.
     calm: RefCell<Option<(u64, Vec<NodeId>)>>,
@@ -37,8 +37,14 @@ impl Fs {
 
     /// Has every rename told to this node, until [`Fs::hear_only_where_present`].
     pub(crate) async fn hear_of_every_rename(&self) -> Result<()> {
-        self.directories.upgrades.as_successor.set(Some(self.pin_list(Lock::Upgrades).await?));
+        self.directories.upgrades.as_successor.replace(Some(self.pin_list(Lock::Upgrades).await?));
+        self.renew_pledges().await;
         Ok(())
+    }
+
+    /// Whether this node may not know all that its kernel has.
+    pub(super) fn is_taking_over(&self) -> bool {
+        self.directories.upgrades.as_successor.borrow().is_some()
     }
 
     /// For a successor that is present in every directory that its kernel has.

@@ -74,7 +74,7 @@ impl Volume {
     }
 
     /// Sends `question`, and waits for no answer.
-    pub(crate) fn notify<Q: Serialize>(&self, node: NodeId, question: Question<Q, ()>, about: &Q) {
+    pub(crate) fn notify<Q: Serialize, A>(&self, node: NodeId, question: Question<Q, A>, about: &Q) {
         drop(self.cluster.call(node, question.channel, encode(about)));
     }
 

@@ -69,7 +69,7 @@ fn the_move_of_a_directory_and_its_chown_reach_only_those_who_are_present() {
         let announce = || {
             nodes[3].run(async move |fs| {
                 fs.intend_move(dir).await;
-                fs.announce_move(&Place { dir, parent: fs.root(), name: b"old".into() }).await
+                fs.announce_move(&Place { dir, parent: fs.root(), name: b"old".into() }, None).await
             })
         };
         let (is_confirmed, messages) = cost(nodes, async || announce().await).await;
@@ -91,7 +91,7 @@ fn a_node_with_a_directorys_lock_is_present_for_nothing_and_registered_by_the_ti
         assert_eq!(messages, 0);
         let told = nodes[3].run(async move |fs| {
             fs.rename(fs.root(), b"shot", fs.root(), b"old", Rename::NoReplace).await.unwrap();
-            assert!(fs.announce_move(&Place { dir, parent: fs.root(), name: b"old".into() }).await);
+            assert!(fs.announce_move(&Place { dir, parent: fs.root(), name: b"old".into() }, None).await);
             // That is `MOVED`.
             fs.cluster().stats().channels.get(&52).copied()
         });

@@ -125,7 +125,11 @@ impl<'a> Asker<'a> {
         }
         self.check_removal(&moved).await?;
         self.fs.quotas.check_rename(moved.id, &moved.fields(), [self.access.description.quota(); 2])?;
-        self.fs.expect_turn(&moved, self.caller, None).await?;
+        // Only the lock of its parent keeps further nodes from entering a directory.
+        if moved.id.is_directory() && !self.caller.has_turn() && self.fs.must_be_followed(moved.id) {
+            return Ok(None);
+        }
+        self.fs.expect_followers(&moved, self.caller, None).await?;
         self.fs.before_leaving_name(&moved, (self.dir, from), self.access.description.quota()).await;
         let (mut edits, mut stamp) = (Vec::new(), Edit::new(self.fs, &moved, self.space));
         if let Some(replaced) = &replaced {
@@ -182,7 +186,7 @@ impl<'a> Asker<'a> {
         let Some((own, key)) = self.lock_own(own, from, Some(source), &moved).await? else { return Ok(None) };
         own.permissions(fs).await?.check_removal(self.caller, &moved.permissions(fs).await?)?;
         self.access.description.permissions.check_change(self.caller)?;
-        fs.expect_turn(&moved, self.caller, None).await?;
+        fs.expect_followers(&moved, self.caller, None).await?;
         let mut keeping = Keeping { tree: None, age: fs.age_of_vacant(self.dir, to) };
         if let Some(replaced) = &replaced {
             keeping = self.check_replacement(to, replaced, false).await?;
@@ -212,7 +216,7 @@ impl<'a> Asker<'a> {
         let Some((own, key)) = self.lock_own(own, to, None, &moved).await? else { return Ok(None) };
         self.check_removal(&moved).await?;
         own.permissions(fs).await?.check_change(self.caller)?;
-        fs.expect_turn(&moved, self.caller, None).await?;
+        fs.expect_followers(&moved, self.caller, None).await?;
         fs.before_leaving_name(&moved, (self.dir, from), self.access.description.quota()).await;
         let mut edit = Edit::new(fs, &own, self.space);
         edit.set_entry(to, source, now()).await?;

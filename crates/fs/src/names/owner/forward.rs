@@ -120,11 +120,13 @@ impl Fs {
         let directories = guesses.iter().flatten().filter(|guess| guess.is_directory());
         credentials
             .learn(caller, directories.map(|guess| Some(guess.file)).chain([None]).map(Query::MayRemove));
-        if matches!(call, Call::Rename { .. })
-            && takes_turns()
-            && self.cluster.protocol_with(owner) >= Some(13)
-        {
-            credentials.learn(caller, [Query::HasTurn]);
+        if matches!(call, Call::Rename { .. }) && takes_turns() {
+            if self.cluster.protocol_with(owner) >= Some(13) {
+                credentials.learn(caller, [Query::HasTurn]);
+            } else if !caller.has_turn() && guesses.iter().flatten().any(|guess| guess.is_directory()) {
+                // That owner would have no pledges gathered.
+                return Err(Error::Displaced);
+            }
         }
         for (dir, _) in names {
             let permissions = self.permissions(*dir).await?;
@@ -149,6 +151,7 @@ impl Fs {
         tries: &mut u32,
     ) -> Result<Option<Renamed>> {
         let dir = lane.id.dir;
+        caller.followers().inspect(|followers| self.expect_gathering(lane.id.serial, followers));
         for _ in 0..ROUNDS_MAX {
             self.journal.durable(self.last_before(caller)).await?;
             failpoint("fs.update.before_request").await;

@@ -34,7 +34,7 @@ pub struct CallId {
     /// The directory whose owner gets the call, and which gets the receipt.
     pub(super) dir: FileId,
     lane: u32,
-    pub(super) serial: u64,
+    pub(crate) serial: u64,
 }
 
 /// The lanes that this node's calls are using, with their directories.

@@ -5,6 +5,7 @@ pub mod checks;
 pub mod following;
 pub mod gaps;
 pub mod hiding;
+pub mod losers;
 pub mod moves;
 pub mod recounts;
 pub mod refusals;

@@ -5,7 +5,7 @@
 //!
 //! 1. **A call that may walk `..` gets no attributes of a directory that the kernel has in the wrong parent.** It needs
 //!    them for that, and they name the parent, and rest on a lock that a move takes. So `..` depends on no message.
-//! 2. **A rename waits until the other nodes have followed,** however long that takes, unless they are silent. So it takes `turns`.
+//! 2. **A rename waits until the other nodes have followed,** however long that takes, unless they are silent. So it needs their pledges, or takes `turns`.
 //! 3. A lookup that contradicts a dentry makes the kernel drop it (`d_invalidate`), even if that has been moved since
 //!    the lookup began. The same thread then asks for that name again, and waits until the dentry is back.
 //! 4. A directory has one dentry. So a lookup of its new name *fetches* the inode that it has, and gets no alias.
@@ -19,8 +19,7 @@ use std::time::Duration;
 use allmend_env::{Instant, now, pause_for, reached, spawn, timeout};
 use allmend_format::FileId;
 use allmend_format::inode::FileKind;
-use allmend_fs::{Attr, FileRename, Place, Turn};
-use futures::FutureExt;
+use allmend_fs::{Attr, FileRename, Followers, Place, Turn};
 use futures::future::{LocalBoxFuture, join_all};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
@@ -174,7 +173,7 @@ impl Adapter {
                 is_home = timeout(patience, following).await;
             }
             if matches!(purpose, Purpose::Rename { .. }) && !matches!(is_home, Ok(true)) {
-                self.expect_second_try(request, inode.id, None, true);
+                self.expect_second_try(request, inode.id, None);
             }
         }
         if is_home.unwrap_or(false) { Ok(attr) } else { Err(Errno::STALE) }
@@ -226,21 +225,34 @@ impl Adapter {
         places: &[Place],
         files: Option<FileRename>,
         turn: Option<Turn>,
+        followers: Option<Rc<Followers>>,
     ) -> bool {
         places.iter().for_each(|place| self.moves.note(place));
-        let announcement = async {
-            let mut heard = join_all(places.iter().map(|place| self.fs.announce_move(place))).await;
+        let announce = async |followers: Option<&Followers>| {
+            let mut heard =
+                join_all(places.iter().map(|place| self.fs.announce_move(place, followers))).await;
             if let Some(files) = &files {
-                heard.push(self.fs.announce_rename(files).await);
+                heard.push(self.fs.announce_rename(files, followers).await);
             }
             if heard.contains(&false) {
                 count(&self.moves.unconfirmed);
             }
         };
-        match turn {
-            Some(_turn) => announcement.map(|()| true).await,
-            None => self.announce_out_of_turn(announcement).await,
-        }
+        let followers = match (turn, followers) {
+            (Some(_turn), _) => {
+                let open = files.iter().flat_map(|it| it.files).flatten();
+                let moved = Vec::from_iter(places.iter().map(|place| place.dir).chain(open));
+                tokio::select! {
+                    biased;
+                    () = announce(None) => return true,
+                    followers = self.pledges_in_place_of_turn(&moved) => followers,
+                }
+            }
+            (None, Some(followers)) => followers,
+            (None, None) => return self.announce_out_of_turn(announce(None)).await,
+        };
+        announce(Some(&followers)).await;
+        true
     }
 
     /// Starts to follow `dir`, unless the kernel has it only at `place`.

@@ -96,7 +96,7 @@ impl Adapter {
             let passed = Box::pin(self.pass_through_removed(inode, parent, purpose, request)).await;
             let is_stale = passed == Err(Errno::STALE) || passed.is_ok() && attr.is_none();
             if is_stale && matches!(purpose, Purpose::Rename { .. }) {
-                self.expect_second_try(request, inode.id, None, true);
+                self.expect_second_try(request, inode.id, None);
             }
             if let Purpose::Rename { may_replace: true, endings: Some([_, target]), .. } = purpose
                 && is_stale

@@ -1,7 +1,7 @@
-//! One rename of a directory or an open file at a time, in the whole cluster.
+//! Ordering the renames of directories and open files that could wait for each other.
 //!
-//! Such a rename keeps its kernel's locks until the other kernels have followed (`moves`, `repeats`), and they need theirs for that. Two at
-//! once would wait for each other. So a rename takes the [`Turn`] before it changes anything.
+//! Such a rename keeps its kernel's locks until the other kernels have followed (`moves`, `repeats`), and they need theirs for that. So
+//! before it changes anything it needs their pledges ([`Followers`]). If one is refused it takes the [`Turn`], of which the cluster has one.
 //!
 //! 1. Whoever waits for the turn gives up if the one who has it may be waiting for him. He is sent back, and so lets go of his locks.
 //!    Only one unbroken wait suggests that, and only while the node has its lease: without the disk everybody waits.
@@ -11,6 +11,8 @@
 //! 3. A rename can turn out to have needed the turn when it has been made, as when a successor finishes it. It waits for that too then, and if it has to give up it says `EIO`.
 //! 4. Nobody waits for the turn or keeps it for a caller that has been killed, or on a node that is leaving.
 //! 5. A hand-over lets the reservation end first, and makes no new one. Second tries wait for the successor, which the tables tell of them.
+//! 6. Whoever has lost his old name to another rename leaves the queue. See `losers`.
+//! 7. A rename whose followers are slow passes the turn on, once they have all pledged.
 //!
 //! A second try that fails in the kernel ends without a request. So a reservation also ends after a lookup whose answer fails the rename,
 //! or when its thread has long been quiet and no slow call can be the reason. That is a guess. A wrong one costs time, or the rename says `ESTALE` and has changed nothing.
@@ -21,11 +23,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Instant, failpoint, now, reached, sleep, spawn, timeout};
-use allmend_fs::{Rename, Turn};
+use allmend_format::FileId;
+use allmend_fs::{Followers, Rename, Turn};
+use futures::future::join_all;
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 
 use crate::cache::inodes::Name;
+use crate::calls::dentries::losers::Losers;
 use crate::calls::dentries::sightings::make_room;
 use crate::calls::{Adapter, Answer, errno};
 use crate::protocol::abi::{NodeId, Opcode};
@@ -62,11 +67,15 @@ const STEPS: u32 = 5;
 /// How often a wait for the turn looks whether it is still wanted.
 const WANTED_POLL: Duration = Duration::from_millis(10);
 
+/// How long a rename that has been made keeps the turn before it asks for pledges, and before it asks again.
+const SLOW: Duration = Duration::from_millis(100);
+
 #[derive(Default)]
 pub struct Turns {
     /// The threads whose next request begins a second try.
     sent_back: RefCell<FxHashMap<u32, SentBack>>,
     reserved: RefCell<Option<Rc<Reservation>>>,
+    losers: Losers,
     /// When each move of another node began to wait for this one to follow, the earliest first.
     awaited: RefCell<Vec<Instant>>,
     /// Whether rule 5 is in force.
@@ -79,8 +88,8 @@ type Goal = (Name, Rename);
 /// The old name of a rename, and its goal if that is known.
 type Aim = (Name, Option<Goal>);
 
-/// When a thread was sent back, what it was to rename, and whether that may be a directory.
-type SentBack = (Instant, Option<Aim>, bool);
+/// When a thread was sent back, and what it was to rename.
+type SentBack = (Instant, Option<Aim>);
 
 struct Reservation {
     thread: u32,
@@ -92,17 +101,19 @@ struct Reservation {
     answers: Cell<u32>,
     /// How long the thread may be quiet after the last of those.
     quiet_max: Cell<Duration>,
-    /// The most that this can be.
-    quiet_limit: Duration,
+}
+
+fn is_absence(answer: &Answer) -> bool {
+    match answer {
+        Ok(Reply::Entry(entry)) => entry.inode().0 == 0,
+        answer => matches!(answer, Err(Errno::NOENT)),
+    }
 }
 
 impl Reservation {
     /// How long the thread may be quiet after this `answer` to its lookup of `name`.
     fn quiet_after(&self, name: &Name, answer: &Answer) -> Duration {
-        let is_absent = match answer {
-            Ok(Reply::Entry(entry)) => entry.inode().0 == 0,
-            answer => matches!(answer, Err(Errno::NOENT)),
-        };
+        let is_absent = is_absence(answer);
         let Some((source, Some((target, how)))) = &self.aim else {
             return if is_absent { QUIET_IF_ABSENT } else { QUIET_MAX };
         };
@@ -140,7 +151,13 @@ impl Turns {
 
     /// Whether the requests of `thread` must go through [`Adapter::in_second_try`].
     pub fn concern(&self, thread: u32) -> bool {
-        self.reserved_for(thread).is_some() || self.sent_back.borrow().contains_key(&thread)
+        self.is_reserved_for(thread)
+            || self.sent_back.borrow().contains_key(&thread)
+            || self.losers.include(thread)
+    }
+
+    pub fn is_reserved_for(&self, thread: u32) -> bool {
+        self.reserved_for(thread).is_some()
     }
 
     fn reserved_for(&self, thread: u32) -> Option<Rc<Reservation>> {
@@ -184,7 +201,7 @@ impl Turns {
 
     /// For one of those of an earlier node.
     pub fn inherit(&self, thread: u32) {
-        self.sent_back.borrow_mut().insert(thread, (now(), None, true));
+        self.sent_back.borrow_mut().insert(thread, (now(), None));
     }
 }
 
@@ -197,14 +214,18 @@ impl Adapter {
         request: &Request,
     ) -> Result<Turn, Errno> {
         let wait = |patience| self.turn_unless(patience, || self.is_past_turns(request));
+        let is_excused = self.turns.losers.is_excused(request.header.thread, names);
         let turn = match self.turns.claim(request.header.thread) {
             Some(turn) => Some(turn),
-            None if self.retries.is_retrying(request) => wait(UNSURE).await?,
+            None if self.retries.is_retrying(request) && !is_excused => wait(UNSURE).await?,
             None => timeout(FIRST_TRY_MAX, wait(BRIEFLY)).await.unwrap_or(Ok(None))?,
         };
         turn.ok_or_else(|| {
             if self.is_past_turns(request) {
                 return if self.is_serving() { Errno::INTR } else { Errno::NOTCONN };
+            }
+            if is_excused {
+                return self.fail_loser(names, request);
             }
             // Or this answer could be taken to mean that the directory has gone.
             self.retries.end(request.header.thread);
@@ -262,20 +283,20 @@ impl Adapter {
     }
 
     /// Rule 2, for a rename that is being sent back, and that has come by way of `dir`.
-    pub(in crate::calls) fn expect_second_try(
-        &self,
-        request: &Request,
-        dir: NodeId,
-        aim: Option<Aim>,
-        is_directory: bool,
-    ) {
+    pub(in crate::calls) fn expect_second_try(&self, request: &Request, dir: NodeId, aim: Option<Aim>) {
         let thread = request.header.thread;
         if thread == 0 || self.interrupts.is_abandoned(request) {
             return;
         }
         make_room(&mut self.turns.sent_back.borrow_mut(), |(since, ..)| *since);
-        self.turns.sent_back.borrow_mut().insert(thread, (now(), aim, is_directory));
+        self.turns.sent_back.borrow_mut().insert(thread, (now(), aim));
+        self.turns.losers.remove(thread);
         self.note_second_tries();
+        self.have_way_checked(dir);
+    }
+
+    /// Has the walks that lead to `dir` send their checks, for a while.
+    fn have_way_checked(&self, dir: NodeId) {
         for dir in self.way_up(dir) {
             dir.attributes.no_timeout_until.update(|until| until.max(now() + CHECKED_FOR));
             self.cache.try_expire(&dir);
@@ -291,61 +312,86 @@ impl Adapter {
         if matches!(opcode, Read | Write) {
             return self.carry_out_now(opcode, request).await;
         }
+        let name =
+            request.clone().take_name().ok().filter(|_| opcode == Lookup).map(|it| (request.inode(), it));
+        let losers = &self.turns.losers;
+        if losers.begins_another_call(thread, name.as_ref()) {
+            self.retries.end(thread);
+        }
         let sent_back = self.turns.sent_back.borrow().get(&thread).cloned();
-        if let Some(sent_back) = sent_back
-            && is_on_its_way
-            && self.turns.reserved_for(thread).is_none()
-        {
+        // A lookup may come with the kernel's locks, so a loser queues again only at a check.
+        let may_wait = if losers.include(thread) { opcode == Getattr } else { is_on_its_way };
+        if let Some((_, aim)) = sent_back.filter(|_| may_wait && !self.turns.is_reserved_for(thread)) {
             failpoint("fuse.turn.second_try").await;
             let patience = if opcode == Getattr { PATIENTLY } else { RELUCTANTLY };
-            self.wait_and_reserve(request, sent_back, patience).await;
+            self.wait_and_reserve(request, aim, patience).await;
         }
-        self.turns.sent_back.borrow_mut().remove(&thread);
+        if !is_on_its_way || !losers.is_walking(thread) {
+            self.turns.sent_back.borrow_mut().remove(&thread);
+        }
         let reservation = self.turns.reserved_for(thread);
         reservation.iter().for_each(|it| it.requests.update(|count| count + 1));
         if !is_on_its_way && !matches!(opcode, Rename | Rename2) {
             self.turns.claim(thread);
         }
-        let name =
-            request.clone().take_name().ok().filter(|_| opcode == Lookup).map(|it| (request.inode(), it));
         let answer = self.carry_out_now(opcode, request).await;
         if let Some(reservation) = reservation {
             reservation.answers.update(|count| count + 1);
-            let quiet = name.map_or(QUIET_MAX, |name| reservation.quiet_after(&name, &answer));
+            let quiet = name.as_ref().map_or(QUIET_MAX, |name| reservation.quiet_after(name, &answer));
             // A caller that is answered soon after a signal is not known to have been killed.
             let limit = if self.interrupts.was_signalled(request) { QUIET_IF_ABSENT } else { QUIET_MAX };
-            reservation.quiet_max.set(quiet.min(limit).min(reservation.quiet_limit));
+            reservation.quiet_max.set(quiet.min(limit));
+        }
+        if let Some(name) = name.filter(|_| losers.include(thread)) {
+            losers.looked_up(thread, name, answer.is_ok() && !is_absence(&answer));
+            if !losers.is_walking(thread) {
+                self.turns.sent_back.borrow_mut().remove(&thread);
+            }
         }
         if !is_on_its_way || self.is_past_turns(request) {
             self.turns.claim(thread);
+            losers.remove(thread);
         }
         self.note_second_tries();
         answer
     }
 
-    /// Rule 2, for the first `request` of a second try.
-    async fn wait_and_reserve(
-        &self,
-        request: &Request,
-        (_, aim, was_directory): SentBack,
-        patience: Duration,
-    ) {
-        let source = aim.as_ref().map(|(source, _)| source.clone());
-        // Whoever has lost a race for a name fails in the kernel, and keeps the turn until he has been quiet. So he does not
-        // queue for a file. But the name may come back, and then he needs it.
-        let has_lost = async || match source.as_ref().and_then(|it| self.file_of(it.0).zip(Some(&it.1))) {
-            Some((dir, name)) => self.fs.resolve(dir, name).await.is_ok_and(|(found, _)| found.is_none()),
-            None => false,
+    /// Rules 2 and 6, for a `request` of a second try that has no lock yet.
+    async fn wait_and_reserve(&self, request: &Request, aim: Option<Aim>, patience: Duration) {
+        let (thread, source) = (request.header.thread, aim.as_ref().map(|(source, _)| source.clone()));
+        let has_lost = async || {
+            let Some(source) = &source else { return false };
+            let is_lost = self.is_lost(source).await;
+            if is_lost {
+                self.turns.losers.add(thread, source.clone());
+                self.have_way_checked(source.0);
+            }
+            is_lost
         };
-        if !was_directory && has_lost().await {
+        // This kernel follows the rename that takes the name away, so there is no need to keep asking.
+        let on_record = || source.as_ref().and_then(|it| Some(self.cache.inodes.borrow().called(it)?.id));
+        let loss = async || {
+            let mut before = on_record();
+            while std::mem::replace(&mut before, on_record()) == before || !has_lost().await {
+                sleep(WANTED_POLL).await;
+            }
+        };
+        let is_over = || self.is_past_turns(request) || self.turns.is_paused();
+        self.turns.losers.remove(thread);
+        if has_lost().await {
             return;
         }
-        let is_over = || self.is_past_turns(request) || self.turns.is_paused();
         loop {
-            if let Ok(Some(turn)) = self.turn_unless(patience, is_over).await {
-                let quiet_limit = if has_lost().await { QUIET_IF_ABSENT } else { QUIET_MAX };
-                if !is_over() {
-                    return self.reserve(request.header.thread, aim, turn, quiet_limit);
+            let turn = tokio::select! {
+                biased;
+                turn = self.turn_unless(patience, is_over) => turn,
+                () = loss() => return reached("a rename left the queue, since it had lost its name"),
+            };
+            if let Ok(Some(turn)) = turn {
+                if has_lost().await {
+                    return;
+                } else if !is_over() {
+                    return self.reserve(thread, aim, turn);
                 }
             }
             if self.is_past_turns(request)
@@ -357,7 +403,7 @@ impl Adapter {
         }
     }
 
-    fn reserve(&self, thread: u32, aim: Option<Aim>, turn: Turn, quiet_limit: Duration) {
+    fn reserve(&self, thread: u32, aim: Option<Aim>, turn: Turn) {
         reached("the turn was reserved for a second try");
         let (requests, answers) = Default::default();
         let reservation = Rc::new(Reservation {
@@ -367,8 +413,7 @@ impl Adapter {
             turn: Some(turn).into(),
             requests,
             answers,
-            quiet_max: quiet_limit.into(),
-            quiet_limit,
+            quiet_max: QUIET_MAX.into(),
         });
         self.turns.reserved.replace(Some(reservation.clone()));
         let this = self.this.upgrade().expect("it is in use");
@@ -416,6 +461,19 @@ impl Adapter {
                 biased;
                 () = news => {}
                 () = quiet => if requests.get() == before { return },
+            }
+        }
+    }
+
+    /// Rule 7. Ready once the followers of the files that a rename has `moved` are slow, and have all pledged.
+    pub(in crate::calls) async fn pledges_in_place_of_turn(&self, moved: &[FileId]) -> Rc<Followers> {
+        loop {
+            sleep(SLOW).await;
+            let followers = Rc::default();
+            let gather = |file: &FileId| self.fs.gather_pledges(&followers, *file, None);
+            if !join_all(moved.iter().map(gather)).await.contains(&false) {
+                reached("a rename passed the turn on before it had been followed");
+                return followers;
             }
         }
     }

@@ -10,9 +10,10 @@
 //! look. Such a request then fails.
 
 use std::cell::OnceCell;
+use std::rc::Rc;
 use std::sync::Once;
 
-use allmend_fs::{ANY_GROUP, Caller, Capability, FileId};
+use allmend_fs::{ANY_GROUP, Caller, Capability, FileId, Followers};
 use rustix::io::Errno;
 
 use crate::calls::Adapter;
@@ -35,6 +36,8 @@ pub struct Sender<'a> {
     pub means: Option<Vec<FileId>>,
     /// Whether it has the turn to move a directory (`turns`).
     pub has_turn: bool,
+    /// See [`Caller::followers`].
+    pub followers: Option<Rc<Followers>>,
     /// See [`Adapter::should_withhold`].
     pub withholds_write: bool,
     /// Whether an overlay has lent it its mounter's capabilities, which `/proc` does not show.
@@ -103,6 +106,10 @@ impl Caller for Sender<'_> {
         self.has_turn
     }
 
+    fn followers(&self) -> Option<&Rc<Followers>> {
+        self.followers.as_ref()
+    }
+
     fn holds_up_reads(&self) -> bool {
         true
     }
@@ -151,6 +158,7 @@ impl Adapter {
             doomed: Vec::new(),
             means: None,
             has_turn: false,
+            followers: None,
             withholds_write: false,
         }
     }
