@@ -28,6 +28,11 @@ pub trait KernelCache {
         Box::pin(async {})
     }
 
+    /// Another node is about to move `dir`. False if the kernel does not have that, and no lookup that is under way will give it.
+    fn must_follow(&self, _dir: FileId) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { true })
+    }
+
     /// Another node has moved a directory to `place`. Ready once the kernel has followed, or false if that node should ask again.
     fn moved(&self, _place: crate::Place) -> LocalBoxFuture<'static, bool> {
         Box::pin(async { true })

@@ -110,13 +110,21 @@ impl Fs {
         }
     }
 
-    /// Tells the other nodes that this one is about to move `dir`.
+    /// Tells the other nodes that this one is about to move `dirs`. If it `needs_pledges`, this is false if one would be refused now.
+    /// So the rename keeps no names locked to learn that, nor for a node that is slow.
     #[allmend_env::boxed]
-    pub async fn intend_move(&self, dir: FileId) {
-        if !self.is_only_here(dir) {
-            self.tell_all(dir, peers::MOVING, &dir).await;
+    pub async fn intend_moves(&self, dirs: &[FileId], needs_pledges: bool) -> bool {
+        for dir in dirs.iter().copied() {
+            if needs_pledges && self.must_be_followed(dir) {
+                if !self.tell_those_present(dir, async |node| self.would_pledge(node, dir).await).await {
+                    return false;
+                }
+            } else if !self.is_only_here(dir) {
+                self.tell_all(dir, peers::MOVING, &dir).await;
+            }
+            failpoint("fs.move.intended").await;
         }
-        failpoint("fs.move.intended").await;
+        true
     }
 
     /// Tells the other nodes that a directory has come to `place`. The caller must hold no lock, since they will look.

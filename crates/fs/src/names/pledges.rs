@@ -7,7 +7,7 @@
 //! 2. A rename that is refused takes the [`Turn`], of which the cluster has one. With that it may wait for any node.
 //! 3. **A node has the turn only once its pledges have ended,** and gives none meanwhile. So no ring leads through the turn either.
 //!
-//! A pledge ends with its rename or that rename's node. A silent node is not asked, and is told without a wait. A successor has its
+//! A node whose kernel has no use for the file gives none, and is not waited for. A pledge ends with its rename or that rename's node. A silent node is not asked, and is told without a wait. A successor has its
 //! predecessor's kernel but not its pledges, so it has itself asked again.
 
 use std::cell::{Cell, RefCell};
@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use allmend_env::{Task, failpoint, reached, spawn, timeout};
+use allmend_env::{Task, is_skipped, reached, spawn, timeout};
 use allmend_format::{FileId, NodeId};
 use allmend_locks::{Guard, Mode};
 use futures::FutureExt;
@@ -27,8 +27,8 @@ use crate::peers::{Channel, Question};
 use crate::volume::NoAnswer;
 use crate::{Fs, Lock, Result};
 
-/// Each names a rename by its serial number. That of [`GATHER`] is the forwarded call's.
-const PLEDGE: Question<(u64, FileId), Word> = Question::new(Channel::Pledge).since(13);
+/// Each names a rename by its serial number. That of [`GATHER`] is the forwarded call's. Without one, a pledge binds nobody.
+const PLEDGE: Question<(Option<u64>, FileId), Word> = Question::new(Channel::Pledge).since(13);
 const OUTLAST: Question<u64, ()> = Question::new(Channel::OutlastRename).since(13);
 const GATHER: Question<(u64, FileId), bool> = Question::new(Channel::GatherPledges).since(13);
 const ASK_AGAIN: Question<(), bool> = Question::new(Channel::AskForPledges).since(13);
@@ -37,7 +37,7 @@ const ASK_AGAIN: Question<(), bool> = Question::new(Channel::AskForPledges).sinc
 const GATHERING_MAX: Duration = Duration::from_millis(250);
 
 /// How long a node keeps the turn from the others while it waits for its pledges, at first. That doubles with each try.
-const PLEDGES_PATIENCE: Duration = Duration::from_millis(100);
+const PLEDGES_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What a node says when it is asked for a pledge.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -144,18 +144,34 @@ impl Fs {
         matches!(timeout(GATHERING_MAX, gather).await, Ok(Some(_)))
     }
 
+    /// False if `node` would refuse a pledge for `dir` now.
+    pub(super) async fn would_pledge(&self, node: NodeId, dir: FileId) -> bool {
+        self.word_of(node, None, dir).await != Some(Word::Refused)
+    }
+
     /// `None` if `node` refuses.
     async fn ask_for_pledge(&self, node: NodeId, followers: &Followers, file: FileId) -> Option<()> {
-        let (question, _asking) = ((followers.serial.get()?, file), followers.asking.clone());
-        let word = tokio::select! {
+        let _asking = followers.asking.clone();
+        match self.word_of(node, followers.serial.get(), file).await {
+            None => _ = followers.silent.borrow_mut().insert(node),
+            Some(Word::Given) => _ = followers.pledged.borrow_mut().insert(node),
+            Some(Word::Needless) => {}
+            Some(Word::Refused) => return None,
+        }
+        Some(())
+    }
+
+    /// `None` if `node` is silent.
+    async fn word_of(&self, node: NodeId, serial: Option<u64>, file: FileId) -> Option<Word> {
+        let question = (serial, file);
+        tokio::select! {
             biased;
-            () = self.until_silent(node) => return Some(_ = followers.silent.borrow_mut().insert(node)),
-            word = self.ask(node, PLEDGE, &question) => word,
-        };
-        match word {
-            Ok(Word::Given) => Some(_ = followers.pledged.borrow_mut().insert(node)),
-            Ok(Word::Needless) | Err(NoAnswer::Gone) => Some(()),
-            Ok(Word::Refused) | Err(_) => None,
+            word = self.ask(node, PLEDGE, &question) => Some(match word {
+                Err(NoAnswer::Gone) => Word::Needless,
+                word => word.unwrap_or(Word::Refused),
+            }),
+            () = self.until_silent(node) => None,
+            _ = self.cluster.stopped() => Some(Word::Refused),
         }
     }
 
@@ -199,8 +215,10 @@ impl Fs {
     }
 
     /// Rules 1 and 3.
-    async fn give_word(self: Rc<Self>, mover: NodeId, serial: u64, file: FileId) -> Word {
-        failpoint("fs.pledge.asked").await;
+    async fn give_word(self: Rc<Self>, mover: NodeId, serial: Option<u64>, file: FileId) -> Word {
+        if is_skipped("fs.pledge.giving") {
+            return Word::Refused;
+        }
         if !self.is_taking_over() && !self.may_show_path_of(file).await {
             return Word::Needless;
         }
@@ -212,6 +230,7 @@ impl Fs {
             reached("a node refused a pledge");
             return Word::Refused;
         }
+        let Some(serial) = serial else { return Word::Given };
         let fs = self.clone();
         let end = spawn(async move {
             tokio::select! {
@@ -227,7 +246,11 @@ impl Fs {
     }
 
     async fn may_show_path_of(&self, file: FileId) -> bool {
-        file.is_directory() || self.is_open(file)
+        match self.kernel_cache() {
+            _ if !file.is_directory() => self.is_open(file),
+            Some(kernel) => kernel.must_follow(file).await,
+            None => true,
+        }
     }
 
     pub(super) fn serve_pledges(&self) {

@@ -198,12 +198,17 @@ impl File {
     }
 }
 
+/// So many of the inodes in one directory can be listed.
+const FEW: usize = 16;
+
 /// An inode in which others have names.
 #[derive(Default)]
 struct Parent {
     names: usize,
     /// Those of them that are directories.
     directories: BTreeSet<u64>,
+    /// The first [`FEW`] of them all, less those that have gone.
+    few: Vec<NodeId>,
     /// Its directory, once the kernel has forgotten it.
     was: Option<FileId>,
 }
@@ -451,6 +456,7 @@ impl Inodes {
         inode.names.borrow_mut().push(name.clone());
         let parent = self.parents.entry(name.0).or_default();
         parent.names += 1;
+        parent.few.extend((parent.few.len() < FEW).then_some(inode.id));
         parent.directories.extend(inode.file.id.is_directory().then_some(inode.id.0));
         self.by_name.insert(name, inode);
     }
@@ -472,6 +478,12 @@ impl Inodes {
     pub fn directories_in(&self, parent: NodeId) -> Vec<Rc<Inode>> {
         let ids = self.parents.get(&parent).into_iter().flat_map(|parent| &parent.directories);
         ids.filter_map(|id| self.get(NodeId(*id))).collect()
+    }
+
+    /// The inodes that have their names in `parent`, unless there have been many.
+    pub(super) fn few_in(&self, parent: NodeId) -> Option<Vec<Rc<Inode>>> {
+        let Some(parent) = self.parents.get(&parent) else { return Some(Vec::new()) };
+        (parent.few.len() == parent.names).then(|| parent.few.iter().filter_map(|id| self.get(*id)).collect())
     }
 
     /// `name`, and the names of the directories above it.
@@ -500,6 +512,7 @@ impl Inodes {
         let inode = self.by_name.remove(name)?;
         let parent = self.parents.get_mut(&name.0).expect("every name is counted");
         parent.names -= 1;
+        parent.few.retain(|id| *id != inode.id);
         parent.directories.remove(&inode.id.0);
         if parent.names == 0
             && let Some(Parent { was: Some(dir), .. }) = self.parents.remove(&name.0)

@@ -54,7 +54,7 @@ type Contradiction = (Name, Weak<Inode>, Instant);
 pub struct Moves {
     /// How many moves this node has heard of, and the last of them.
     heard: Cell<usize>,
-    recent: RefCell<VecDeque<Place>>,
+    recent: RefCell<VecDeque<FileId>>,
     /// The names that directories' inodes have lately lost, and when. Users choose them, so this hash has a random key.
     former_names: RefCell<HashMap<Name, (Weak<Inode>, Instant)>>,
     /// By thread, the dentry that its last lookup may have contradicted.
@@ -72,15 +72,15 @@ impl Moves {
     pub fn may_have_moved(&self, heard: usize, dir: FileId) -> bool {
         let recent = self.recent.borrow();
         let first = recent.len().checked_sub(self.heard() - heard);
-        first.is_none_or(|first| recent.range(first..).any(|place| place.dir == dir))
+        first.is_none_or(|first| recent.range(first..).any(|moved| *moved == dir))
     }
 
-    fn note(&self, place: &Place) {
+    fn note(&self, dir: FileId) {
         let mut recent = self.recent.borrow_mut();
         if recent.len() == RECENT_MAX {
             recent.pop_front();
         }
-        recent.push_back(place.clone());
+        recent.push_back(dir);
         self.heard.update(|count| count + 1);
     }
 
@@ -115,6 +115,14 @@ pub(in crate::calls) fn can_move(inode: &Inode) -> bool {
 impl Follower for Adapter {
     fn moved(self: Rc<Self>, place: Place) -> LocalBoxFuture<'static, bool> {
         Box::pin(self.hear_of_move(place))
+    }
+
+    fn must_follow(self: Rc<Self>, dir: FileId) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async move {
+            self.cache.shed(dir).await;
+            self.moves.note(dir);
+            self.cache.file(dir).is_some()
+        })
     }
 
     fn renamed(self: Rc<Self>, rename: FileRename) -> LocalBoxFuture<'static, ()> {
@@ -227,7 +235,7 @@ impl Adapter {
         turn: Option<Turn>,
         followers: Option<Rc<Followers>>,
     ) -> bool {
-        places.iter().for_each(|place| self.moves.note(place));
+        places.iter().for_each(|place| self.moves.note(place.dir));
         let announce = async |followers: Option<&Followers>| {
             let mut heard =
                 join_all(places.iter().map(|place| self.fs.announce_move(place, followers))).await;
@@ -264,7 +272,7 @@ impl Adapter {
 
     /// Follows another node's move. False if that node should ask again.
     pub(crate) async fn hear_of_move(self: Rc<Self>, place: Place) -> bool {
-        self.moves.note(&place);
+        self.moves.note(place.dir);
         let following = async {
             let follow = |inode| self.follow(inode, Cause::Moved(Some(place.clone())));
             join_all(self.strays(place.dir, Some(&place)).iter().map(follow)).await;
