@@ -15,6 +15,7 @@ mod mapping;
 mod mapping_modes;
 mod moving;
 mod names;
+mod pledges;
 mod programs;
 mod publishing;
 mod removing;

@@ -845,27 +845,25 @@ fn of_two_moves_that_cross_one_is_sent_back_and_each_has_been_followed_when_it_r
 
 #[test]
 fn a_move_waits_for_no_move_of_an_unrelated_directory() {
-    known_bug("renames-of-directories-queue-for-one-turn", "it has waited", || {
-        let farm = Farm::new(3);
-        farm.shell("cd 2; mkdir -p {0,1}/old");
-        farm.node(0).set_failpoints("fuse.rename.made hold");
-        let has_passed = thread::scope(|scope| {
-            let farm = &farm;
-            let start = |node| {
-                let [from, to] = ["old", "new"].map(|name| farm.path(node, format!("{node}/{name}")));
-                scope.spawn(|| fs::rename(from, to).unwrap())
-            };
-            start(0);
-            farm.node(0).wait_for_failpoint("fuse.rename.made");
-            let (second, began) = (start(1), Instant::now());
-            wait_until("its end", || second.is_finished() || began.elapsed() > Duration::from_secs(3));
-            let has_passed = second.is_finished();
-            farm.node(0).set_failpoints("");
-            has_passed
-        });
-        farm.finish();
-        assert!(has_passed, "it has waited");
+    let farm = Farm::new(3);
+    farm.shell("cd 2; mkdir -p {0,1}/old");
+    farm.node(0).set_failpoints("fuse.rename.made hold");
+    let has_passed = thread::scope(|scope| {
+        let farm = &farm;
+        let start = |node| {
+            let [from, to] = ["old", "new"].map(|name| farm.path(node, format!("{node}/{name}")));
+            scope.spawn(|| fs::rename(from, to).unwrap())
+        };
+        start(0);
+        farm.node(0).wait_for_failpoint("fuse.rename.made");
+        let (second, began) = (start(1), Instant::now());
+        wait_until("its end", || second.is_finished() || began.elapsed() > Duration::from_secs(3));
+        let has_passed = second.is_finished();
+        farm.node(0).set_failpoints("");
+        has_passed
     });
+    farm.finish();
+    assert!(has_passed, "it has waited");
 }
 
 #[test]

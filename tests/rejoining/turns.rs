@@ -11,11 +11,17 @@ use crate::common::{Node, Signal, wait_until};
 
 const SECOND_TRY: &str = "fuse.turn.second_try";
 
+/// Has every rename take the turn that node 2 might have to follow.
+fn refuse_pledges(rig: &Rig) {
+    rig.node(2).set_failpoints("fs.pledge.giving skip");
+}
+
 /// Has a job on node 0 move `old/second` while node 1 has the turn. That keeps it until `meanwhile` returns,
 /// which begins when the job's second try does.
 fn behind_the_turn(rig: &Rig, meanwhile: impl FnOnce(&Job)) -> Job {
     rig.shell("cd 2; mkdir -p old/first new; [[ -e old/second ]] || mkdir old/second");
     rig.set_failpoints(&format!("{SECOND_TRY} sleep:1"));
+    refuse_pledges(rig);
     rig.node(1).set_failpoints("fuse.rename.made hold");
     let job = rig.job("pause(); attempt('rename', lambda: os.rename('old/second', 'old/moved'))");
     thread::scope(|scope| {
@@ -32,15 +38,16 @@ fn behind_the_turn(rig: &Rig, meanwhile: impl FnOnce(&Job)) -> Job {
     job
 }
 
-/// Leaves node 0 with a reservation that no timer ends. Its second try has found the source gone, and so has sent no `RENAME`.
+/// Leaves node 0 with a reservation that no timer ends. Its second try has found the source's parent gone, and so has sent no `RENAME`.
 fn leave_reservation(rig: &Rig) {
     rig.shell("cd 2; mkdir -p old/dir new");
+    refuse_pledges(rig);
     let (node, _dir) = (rig.node(0), File::open(rig.path(0, "old/dir")).unwrap());
     node.set_failpoints("fuse.rename.begin hold");
     let job = rig.start_job(0, "attempt('rename', lambda: os.rename('old/dir', 'new/mine'))");
     node.wait_for_failpoint("fuse.rename.begin");
     thread::scope(|scope| {
-        scope.spawn(|| fs::rename(rig.path(1, "old/dir"), rig.path(1, "new/dir")).unwrap());
+        scope.spawn(|| fs::rename(rig.path(1, "old"), rig.path(1, "new/old")).unwrap());
         wait_until("the winner to wait", || node.counter("/fuse/moves_awaited") > 0);
         node.set_failpoints("fuse.turn.reserved hold");
     });
@@ -67,29 +74,12 @@ fn a_second_try_that_waits_for_the_turn_does_not_keep_its_node_from_leaving() {
     rig.finish();
 }
 
-/// The name may come back before its lookup.
-#[test]
-fn a_second_try_that_has_lost_its_file_while_it_waited_gets_the_turn() {
-    let rig = Rig::new(&[]);
-    rig.shell("cd 2; mkdir old; touch old/second");
-    let open = File::open(rig.path(2, "old/second")).unwrap();
-    let job = behind_the_turn(&rig, |_| {
-        rig.node(0).wait_for_log("the turn to rename a directory or an open file has waited");
-        rig.set_failpoints("fuse.turn.reserved sleep:1");
-        fs::remove_file(rig.path(2, "old/second")).unwrap();
-    });
-    job.expect(&["rename: ENOENT"]);
-    rig.node(0).wait_for_failpoint("fuse.turn.reserved");
-    drop(open);
-    rig.finish();
-}
-
 #[test]
 fn a_node_leaves_though_it_has_reserved_the_turn() {
     let rig = Rig::new(&[]);
     leave_reservation(&rig);
     rig.node(0).leave();
-    rig.shell("cd 1; mv new/dir old/dir");
+    rig.shell("cd 1; mv new/old old");
     rig.finish();
 }
 
@@ -100,7 +90,7 @@ fn a_node_hands_over_though_it_has_reserved_the_turn() {
     let old = rig.node(0);
     rig.upgrade();
     assert!(!old.log().contains("slow to leave"), "{}", old.log());
-    rig.shell("cd 1; mv new/dir old/dir");
+    rig.shell("cd 1; mv new/old old");
     rig.finish();
 }
 

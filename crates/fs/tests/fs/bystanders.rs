@@ -68,7 +68,7 @@ fn the_move_of_a_directory_and_its_chown_reach_only_those_who_are_present() {
         rename.await.unwrap();
         let announce = || {
             nodes[3].run(async move |fs| {
-                fs.intend_move(dir).await;
+                fs.intend_moves(&[dir], false).await;
                 fs.announce_move(&Place { dir, parent: fs.root(), name: b"old".into() }, None).await
             })
         };

@@ -48,6 +48,11 @@ impl Losers {
         self.0.borrow().get(&thread).is_some_and(|it| matches!(it.stage, Stage::Walking))
     }
 
+    /// Whether `thread` is one, and is about to find out about its old `name`.
+    pub fn is_at_source(&self, thread: u32, name: &Name) -> bool {
+        self.0.borrow().get(&thread).is_some_and(|it| it.source == *name)
+    }
+
     /// Notes that `source` has been empty during a request of `thread`.
     pub fn add(&self, thread: u32, source: Name) {
         let mut losers = self.0.borrow_mut();

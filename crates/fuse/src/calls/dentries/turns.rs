@@ -329,6 +329,9 @@ impl Adapter {
         if !is_on_its_way || !losers.is_walking(thread) {
             self.turns.sent_back.borrow_mut().remove(&thread);
         }
+        if name.as_ref().is_some_and(|name| losers.is_at_source(thread, name)) {
+            failpoint("fuse.turn.loser_at_source").await;
+        }
         let reservation = self.turns.reserved_for(thread);
         reservation.iter().for_each(|it| it.requests.update(|count| count + 1));
         if !is_on_its_way && !matches!(opcode, Rename | Rename2) {
