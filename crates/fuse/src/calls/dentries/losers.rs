@@ -43,9 +43,9 @@ impl Losers {
         self.0.borrow().contains_key(&thread)
     }
 
-    /// Whether `thread` is one, and has none of the kernel's locks yet.
-    pub fn is_walking(&self, thread: u32) -> bool {
-        self.0.borrow().get(&thread).is_some_and(|it| matches!(it.stage, Stage::Walking))
+    /// Whether `thread` is one, and may have none of the kernel's locks yet.
+    pub fn may_be_walking(&self, thread: u32) -> bool {
+        self.0.borrow().get(&thread).is_some_and(|it| matches!(it.stage, Stage::Walking | Stage::AtSource(_)))
     }
 
     /// Whether `thread` is one, and is about to find out about its old `name`.
@@ -71,6 +71,11 @@ impl Losers {
         let has_ended = match (&loser.stage, name) {
             (Stage::Failed(last), name) => name != Some(last),
             (Stage::AtTarget(last), Some(name)) => name != last,
+            // No check comes between the two names, so that was a namesake on the way.
+            (Stage::AtSource(_), None) => {
+                loser.stage = Stage::Walking;
+                false
+            }
             _ => false,
         };
         if has_ended || matches!(loser.stage, Stage::Failed(_)) {

@@ -326,7 +326,7 @@ impl Adapter {
             let patience = if opcode == Getattr { PATIENTLY } else { RELUCTANTLY };
             self.wait_and_reserve(request, aim, patience).await;
         }
-        if !is_on_its_way || !losers.is_walking(thread) {
+        if !is_on_its_way || !losers.may_be_walking(thread) {
             self.turns.sent_back.borrow_mut().remove(&thread);
         }
         if name.as_ref().is_some_and(|name| losers.is_at_source(thread, name)) {
@@ -347,7 +347,7 @@ impl Adapter {
         }
         if let Some(name) = name.filter(|_| losers.include(thread)) {
             losers.looked_up(thread, name, answer.is_ok() && !is_absence(&answer));
-            if !losers.is_walking(thread) {
+            if !losers.may_be_walking(thread) {
                 self.turns.sent_back.borrow_mut().remove(&thread);
             }
         }
