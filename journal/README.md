@@ -56,6 +56,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [late-requests](decisions/late-requests.md): keeping a holder from serving a node that has been recovered.
 - [fresh-files](decisions/fresh-files.md): the second miss fetches a directory, measured with real programs; a job's start; `READDIRPLUS`.
 - [prefetching](decisions/prefetching.md): locks, inodes and small files come in bulk ahead of a walk, and the node polls for its next call.
+- [renames-go-by-pledges](decisions/renames-go-by-pledges.md): a rename waits only for nodes whose own renames are younger, and takes the turn only if one refuses.
 - [renames-take-turns](decisions/renames-take-turns.md): a rename waits until the other kernels have followed, and one lock keeps two from waiting for each other.
 - [name-locks](decisions/name-locks.md): a second lock for each directory; built, measured, and removed.
 - [moving-directories](decisions/moving-directories.md): a move locks its own ancestors, and not the whole tree.

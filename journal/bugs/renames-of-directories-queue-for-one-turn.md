@@ -1,6 +1,6 @@
 # Renames of directories queue for one turn
 
-**Open.** Found by the hour of `torture`, at 5d4ea73c. 0.2.0 has no [turn](../decisions/renames-take-turns.md), so this came with the fix of `getcwd`'s old paths.
+**Fixed** for renames that cannot wait for each other, which [go by pledges](../decisions/renames-go-by-pledges.md). [The others still queue](#what-is-left). Found by the hour of `torture`, at 5d4ea73c. 0.2.0 has no [turn](../decisions/renames-take-turns.md), so this came with the fix of `getcwd`'s old paths.
 
 ## How it showed
 
@@ -29,19 +29,24 @@ Each of `torture`'s 256 clients moves a directory sooner or later, so all end up
 
 So **the whole cluster makes one such rename at a time,** which was 25 a second here. Renames of files that no other node has open are not affected.
 
-## What could end it
+The turn was also held for whatever else a rename waits for. A tester (a model) moved a folder while `quota set` was counting it, and all such renames stood still for 50 s.
 
-None of these has been built.
+## Fix
 
-| | What it would give |
-|---|---|
-| A turn for each directory, for renames within one, which share the cluster's turn | Such renames hold no lock of the whole kernel, and a follower needs only locks on the way down, so they cannot wait in a ring. That frees the usual publish. About half of `torture`'s moves cross directories, so it gains two at most there. A node would need several reservations. |
-| A turn for each node: the mover's exclusively, and its followers' shared | The least that prevents a ring. It gains nothing where most nodes have most directories, as in `torture`. A node that enters during the second walk would make it fail. |
-| To make the rename in the first try, and wait for the others in the second, which holds no lock | No turn at all. But the kernel can fail a second try by itself, and the call would then report a failure for a change that was made. |
-| To wait at the second walk's last check instead of its first | A third off each hold. But no request says that it is the last, and a wrong guess waits with the kernel's locks. |
+[Pledges](../decisions/renames-go-by-pledges.md). In `torture`, 95% of the moves of directories now take no turn.
 
-Two moves between directories, on nodes that each have the other's directory, must take turns whatever is built: each keeps `s_vfs_rename_mutex` until it returns, and the other needs that to follow.
+## What is left
 
-## Test
+Two moves between directories, on nodes that each use the other's directory, must take turns whatever is built: each keeps `s_vfs_rename_mutex` until it returns, and the other needs that to follow.
+But all that have been refused a pledge share one queue, related or not. Whoever has the turn keeps it while it waits for cluster locks, and a dead node keeps it until it is recovered.
 
-`a_move_waits_for_no_move_of_an_unrelated_directory`, which is expected to fail.
+`torture`'s ring of four directories keeps that queue busy, and [runs of 64 nodes were still abandoned](../decisions/renames-go-by-pledges.md#runs) on hosts that withheld processors.
+
+A folder that is moved during a count is still counted inside its rename, which holds up the other moves between directories on that node.
+
+## Tests
+
+`a_move_waits_for_no_move_of_an_unrelated_directory`, and those in `tests/coherence/pledges.rs`. The last of those is expected to fail.
+
+The tests in `tests/rejoining/turns.rs` now have a node refuse its pledge, since their renames would take no turn otherwise. One of them asked for a loser to be given the turn, in case his name came back.
+`nor_does_it_say_estale_…` has replaced it, and makes the name come back.

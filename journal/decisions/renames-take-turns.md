@@ -4,6 +4,8 @@
 or that was renaming a directory itself. That node then hid the dentries, which left [an old path below](../bugs/getcwd-below-a-moved-directory-shows-the-old-path.md), and
 [another or `ENOENT` where renames crossed](../bugs/getcwd-on-a-paused-node-shows-the-old-path.md).
 
+Most renames have since been [freed from the turn](renames-go-by-pledges.md), and losers go without it. The rest of this page holds for the others.
+
 ## The rule
 
 **A rename returns when every node that is not silent has moved its dentry.** No time limits that. A killed caller is let go, as before.

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::thread::{self, Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
+use allmend_env::known_bug;
 use rustix::io::Errno;
 
 use crate::common::{Farm, has_linux, path_of, wait_until};
@@ -17,8 +18,12 @@ fn start<'a>(scope: &'a Scope<'a, '_>, farm: &Farm, node: usize, from: &str, to:
 
 /// Whether `mover` ends while the failpoints hold the others. Those are let go in any case.
 fn passes(farm: &Farm, nodes: usize, mover: &Mover) -> bool {
+    passes_within(Duration::from_secs(20), farm, nodes, mover)
+}
+
+fn passes_within(limit: Duration, farm: &Farm, nodes: usize, mover: &Mover) -> bool {
     let began = Instant::now();
-    wait_until("its end", || mover.is_finished() || began.elapsed() > Duration::from_secs(20));
+    wait_until("its end", || mover.is_finished() || began.elapsed() > limit);
     let has_passed = mover.is_finished();
     (0..nodes).for_each(|node| farm.node(node).set_failpoints(""));
     has_passed
@@ -185,4 +190,21 @@ fn nor_does_one_wait_whose_new_parent_has_moved() {
     });
     assert_eq!(outcome, Err(Errno::NOENT));
     farm.finish();
+}
+
+#[test]
+fn a_move_that_is_refused_waits_for_no_unrelated_one() {
+    known_bug("renames-of-directories-queue-for-one-turn", "it has waited", || {
+        let farm = Farm::new(4);
+        farm.shell("mkdir -p 2/0/old 3/1/old");
+        [2, 3].iter().for_each(|node| farm.node(*node).set_failpoints("fs.pledge.giving skip"));
+        farm.node(0).set_failpoints("fs.move.intended hold");
+        let has_passed = thread::scope(|scope| {
+            start(scope, &farm, 0, "0/old", "0/new");
+            farm.node(0).wait_for_failpoint("fs.move.intended");
+            passes_within(Duration::from_secs(3), &farm, 4, &start(scope, &farm, 1, "1/old", "1/new"))
+        });
+        farm.finish();
+        assert!(has_passed, "it has waited");
+    });
 }

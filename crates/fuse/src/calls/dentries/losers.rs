@@ -2,7 +2,7 @@
 //!
 //! It will most likely fail in the kernel. So each rename that is made ends the wait of all those that it has overtaken.
 //!
-//! 1. He queues again at the first check at which no such name is empty. Checks come before the kernel's locks.
+//! 1. He queues again at the first check at which no such name is empty, or after one has led elsewhere. Checks come before the kernel's locks.
 //! 2. The last check is that of the new parent. He passes that only if his old name itself is empty.
 //! 3. If that comes back later, and he can have neither pledges nor the turn, he is told `ENOENT`: that was true during his call.
 //!
@@ -39,12 +39,15 @@ pub struct Way {
     new_parent: Option<FileId>,
     /// Whether the second walk has come to the old parent.
     has_passed_parent: Cell<bool>,
+    /// Whether it has found another directory under one of those names.
+    has_strayed: Cell<bool>,
 }
 
 struct Step {
     dir: FileId,
     name: Name,
-    inode: Option<NodeId>,
+    /// The inode that it had, and the file of that.
+    inode: Option<(NodeId, FileId)>,
 }
 
 impl Way {
@@ -60,8 +63,8 @@ pub struct Losers(RefCell<FxHashMap<u32, Loser>>);
 struct Loser {
     since: Instant,
     source: Name,
-    /// Whether that has been empty.
-    is_excused: bool,
+    /// Its directory, if that name has been empty.
+    was_empty_in: Option<FileId>,
     stage: Stage,
 }
 
@@ -89,10 +92,10 @@ impl Losers {
         self.0.borrow().get(&thread).is_some_and(|it| it.source == *name)
     }
 
-    fn add(&self, thread: u32, source: Name, is_excused: bool) {
+    fn add(&self, thread: u32, source: Name, was_empty_in: Option<FileId>) {
         let mut losers = self.0.borrow_mut();
         make_room(&mut losers, |it| it.since);
-        losers.insert(thread, Loser { since: now(), source, is_excused, stage: Stage::Walking });
+        losers.insert(thread, Loser { since: now(), source, was_empty_in, stage: Stage::Walking });
     }
 
     pub fn remove(&self, thread: u32) {
@@ -132,22 +135,23 @@ impl Losers {
             _ => return,
         };
     }
-
-    /// Whether a rename by `thread` between these `names` may say `ENOENT`.
-    pub fn is_excused(&self, thread: u32, [from, to]: [&Name; 2]) -> bool {
-        let is_it = |it: &Loser| {
-            it.is_excused && it.source.1 == from.1 && matches!(&it.stage, Stage::AtTarget(it) if it == to)
-        };
-        self.0.borrow().get(&thread).is_some_and(is_it)
-    }
 }
 
 impl Adapter {
+    /// Rule 3: whether a rename by `thread` between these names may say `ENOENT`.
+    pub(super) fn is_excused(&self, thread: u32, [from, to]: [&Name; 2]) -> bool {
+        self.turns.losers.0.borrow().get(&thread).is_some_and(|loser| {
+            loser.was_empty_in.is_some_and(|dir| Some(dir) == self.file_of(from.0))
+                && loser.source.1 == from.1
+                && matches!(&loser.stage, Stage::AtTarget(target) if target == to)
+        })
+    }
+
     /// The way of a rename that is being sent back.
     pub(super) fn way_of(&self, source: &Name, target: Option<&Name>) -> Option<Way> {
         let inodes = self.cache.inodes.borrow();
         let step = |name: Name| {
-            let inode = inodes.called(&name).map(|it| it.id);
+            let inode = inodes.called(&name).map(|it| (it.id, it.file.id));
             Some(Step { dir: self.file_of(name.0)?, name, inode })
         };
         // Without the new parent, nothing would tell which check is the last.
@@ -155,11 +159,24 @@ impl Adapter {
         let above =
             ends.flat_map(|end| inodes.way_to(end).skip(1).take(STEPS_MAX)).filter_map(step).collect();
         let new_parent = target.and_then(|target| self.file_of(target.0));
-        Some(Way { source: step(source.clone())?, above, new_parent, has_passed_parent: Cell::new(false) })
+        let (has_passed_parent, has_strayed) = Default::default();
+        Some(Way { source: step(source.clone())?, above, new_parent, has_passed_parent, has_strayed })
+    }
+
+    /// Notes what a second try has `found` under `name`.
+    pub(super) fn note_step(&self, way: &Way, name: &Name, found: NodeId) {
+        let (dir, found) = (self.file_of(name.0), self.file_of(found));
+        let is_another = |step: &Step| {
+            (Some(step.dir), &step.name.1) == (dir, &name.1) && step.inode.map(|(_, file)| file) != found
+        };
+        way.has_strayed.update(|has| has || way.above.iter().any(is_another));
     }
 
     /// Whether the sender of `request`, which has no lock yet, may go on by rules 1 and 2. It counts as a loser then.
     pub(super) async fn has_lost(&self, way: &Way, request: &Request) -> bool {
+        if way.has_strayed.get() {
+            return false;
+        }
         let is_empty = async |step: &Step| {
             matches!(self.fs.resolve(step.dir, &step.name.1).await, Ok((None, _)) | Err(Error::Stale))
         };
@@ -174,7 +191,11 @@ impl Adapter {
             }
         }
         if has_lost {
-            self.turns.losers.add(request.header.thread, way.source.name.clone(), is_excused);
+            self.turns.losers.add(
+                request.header.thread,
+                way.source.name.clone(),
+                is_excused.then_some(way.source.dir),
+            );
             way.steps().for_each(|step| self.have_way_checked(step.name.0));
             let inodes = way.new_parent.and_then(|dir| self.cache.file(dir)).map(|dir| dir.inodes());
             inodes.iter().flatten().for_each(|dir| self.have_way_checked(dir.id));
@@ -196,7 +217,7 @@ impl Adapter {
     }
 
     fn has_changed(&self, step: &Step) -> bool {
-        self.cache.inodes.borrow().called(&step.name).map(|it| it.id) != step.inode
+        self.cache.inodes.borrow().called(&step.name).map(|it| (it.id, it.file.id)) != step.inode
     }
 
     /// The error for one who is excused. On that the kernel drops the dentries of both `names` (`fuse_rename_common`), so those of

@@ -214,7 +214,7 @@ impl Adapter {
         request: &Request,
     ) -> Result<Turn, Errno> {
         let wait = |patience| self.turn_unless(patience, || self.is_past_turns(request));
-        let is_excused = self.turns.losers.is_excused(request.header.thread, names);
+        let is_excused = self.is_excused(request.header.thread, names);
         let turn = match self.turns.claim(request.header.thread) {
             Some(turn) => Some(turn),
             None if self.retries.is_retrying(request) && !is_excused => wait(UNSURE).await?,
@@ -322,7 +322,9 @@ impl Adapter {
         let sent_back = self.turns.sent_back.borrow().get(&thread).cloned();
         // A lookup may come with the kernel's locks, so a loser queues again only at a check.
         let may_wait = if losers.include(thread) { opcode == Getattr } else { is_on_its_way };
-        if let Some((_, aim, way)) = sent_back.filter(|_| may_wait && !self.turns.is_reserved_for(thread)) {
+        if let Some((_, aim, way)) =
+            sent_back.clone().filter(|_| may_wait && !self.turns.is_reserved_for(thread))
+        {
             failpoint("fuse.turn.second_try").await;
             let patience = if opcode == Getattr { PATIENTLY } else { RELUCTANTLY };
             self.wait_and_reserve(request, aim, way.as_deref(), patience).await;
@@ -347,6 +349,9 @@ impl Adapter {
             reservation.quiet_max.set(quiet.min(limit));
         }
         if let Some(name) = name.filter(|_| losers.include(thread)) {
+            if let (Some((.., Some(way))), Ok(Reply::Entry(entry))) = (&sent_back, &answer) {
+                self.note_step(way, &name, entry.inode());
+            }
             losers.looked_up(thread, name, answer.is_ok() && !is_absence(&answer));
             if !losers.may_be_walking(thread) {
                 self.turns.sent_back.borrow_mut().remove(&thread);
