@@ -328,8 +328,11 @@ impl Adapter {
             self.wait_and_reserve(request, aim, patience).await;
  tracing::info!("TRIAL queue-{k}-{} {}", if losers.include(thread) {"lost"} else {"got"}, t.elapsed().as_millis());
         }
-        if !is_on_its_way || !losers.is_walking(thread) {
+        if !is_on_its_way || !losers.may_be_walking(thread) {
             self.turns.sent_back.borrow_mut().remove(&thread);
+        }
+        if name.as_ref().is_some_and(|name| losers.is_at_source(thread, name)) {
+            failpoint("fuse.turn.loser_at_source").await;
         }
         let reservation = self.turns.reserved_for(thread);
         reservation.iter().for_each(|it| it.requests.update(|count| count + 1));
@@ -346,7 +349,7 @@ impl Adapter {
         }
         if let Some(name) = name.filter(|_| losers.include(thread)) {
             losers.looked_up(thread, name, answer.is_ok() && !is_absence(&answer));
-            if !losers.is_walking(thread) {
+            if !losers.may_be_walking(thread) {
                 self.turns.sent_back.borrow_mut().remove(&thread);
             }
         }
