@@ -166,3 +166,23 @@ fn nor_does_it_say_estale_if_the_name_comes_back_too_late_for_that() {
         assert_eq!(outcome, Err(Errno::NOENT));
     }
 }
+
+#[test]
+fn nor_does_one_wait_whose_new_parent_has_moved() {
+    let farm = Farm::new(4);
+    farm.shell("mkdir -p 2/old/{first,second} 2/new 3/top/new");
+    farm.node(2).set_failpoints("fs.pledge.giving skip");
+    farm.node(0).set_failpoints("fuse.rename.made hold");
+    farm.node(1).set_failpoints("fuse.turn.second_try sleep:1");
+    let outcome = thread::scope(|scope| {
+        start(scope, &farm, 0, "old/first", "new/first");
+        farm.node(0).wait_for_failpoint("fuse.rename.made");
+        let loser = start(scope, &farm, 1, "old/second", "top/new/second");
+        farm.node(1).wait_for_failpoint("fuse.turn.second_try");
+        farm.shell("mv 3/top/new 3/top/other");
+        assert!(passes(&farm, 3, &loser), "it has waited");
+        loser.join().unwrap()
+    });
+    assert_eq!(outcome, Err(Errno::NOENT));
+    farm.finish();
+}

@@ -38,20 +38,20 @@ fn behind_the_turn(rig: &Rig, meanwhile: impl FnOnce(&Job)) -> Job {
     job
 }
 
-/// Leaves node 0 with a reservation that no timer ends. Its second try has found the source's parent gone, and so has sent no `RENAME`.
+/// Leaves node 0 with a reservation that no timer ends. Its second try has found a file under the new name, and so has sent no `RENAME`.
 fn leave_reservation(rig: &Rig) {
-    rig.shell("cd 2; mkdir -p old/dir new");
+    rig.shell("cd 2; mkdir -p old/dir new; touch old/file");
     refuse_pledges(rig);
-    let (node, _dir) = (rig.node(0), File::open(rig.path(0, "old/dir")).unwrap());
+    let (node, _file) = (rig.node(0), File::open(rig.path(0, "old/file")).unwrap());
     node.set_failpoints("fuse.rename.begin hold");
     let job = rig.start_job(0, "attempt('rename', lambda: os.rename('old/dir', 'new/mine'))");
     node.wait_for_failpoint("fuse.rename.begin");
     thread::scope(|scope| {
-        scope.spawn(|| fs::rename(rig.path(1, "old"), rig.path(1, "new/old")).unwrap());
+        scope.spawn(|| fs::rename(rig.path(1, "old/file"), rig.path(1, "new/mine")).unwrap());
         wait_until("the winner to wait", || node.counter("/fuse/moves_awaited") > 0);
         node.set_failpoints("fuse.turn.reserved hold");
     });
-    job.expect(&["rename: ENOENT"]);
+    job.expect(&["rename: ENOTDIR"]);
     node.wait_for_failpoint("fuse.turn.reserved");
 }
 
@@ -79,7 +79,7 @@ fn a_node_leaves_though_it_has_reserved_the_turn() {
     let rig = Rig::new(&[]);
     leave_reservation(&rig);
     rig.node(0).leave();
-    rig.shell("cd 1; mv new/old old");
+    rig.shell("cd 1; mv old/dir new/dir");
     rig.finish();
 }
 
@@ -90,7 +90,7 @@ fn a_node_hands_over_though_it_has_reserved_the_turn() {
     let old = rig.node(0);
     rig.upgrade();
     assert!(!old.log().contains("slow to leave"), "{}", old.log());
-    rig.shell("cd 1; mv new/old old");
+    rig.shell("cd 1; mv old/dir new/dir");
     rig.finish();
 }
 

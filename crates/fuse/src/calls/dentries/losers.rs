@@ -1,14 +1,19 @@
-//! Letting the second try of a rename go without the turn (`turns`), if another rename has taken its old name away.
+//! Letting the second try of a rename go on without the turn (`turns`), if another rename has taken away a name on its way.
 //!
-//! It will most likely fail in the kernel. If the name comes back while he has no lock yet, he queues again. If it comes back later, and
-//! he can have neither pledges nor the turn, he is told `ENOENT`: that was true during his call.
+//! It will most likely fail in the kernel. So each rename that is made ends the wait of all those that it has overtaken.
+//!
+//! 1. He queues again at the first check at which no such name is empty. Checks come before the kernel's locks.
+//! 2. The last check is that of the new parent. He passes that only if his old name itself is empty.
+//! 3. If that comes back later, and he can have neither pledges nor the turn, he is told `ENOENT`: that was true during his call.
 //!
 //! No request says that a call has ended. So that excuse lasts only while his requests are those of one rename: a walk that finds every
 //! name, a lookup of the old name, and one of the new.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
 
-use allmend_env::{Instant, now, reached};
+use allmend_env::{Instant, now, reached, sleep};
+use allmend_fs::{Error, FileId};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 
@@ -17,7 +22,36 @@ use crate::calls::Adapter;
 use crate::calls::dentries::following::Cause;
 use crate::calls::dentries::moves::can_move;
 use crate::calls::dentries::sightings::make_room;
+use crate::protocol::abi::{NodeId, Opcode};
 use crate::protocol::request::Request;
+
+/// So many of the directories above each name are watched.
+const STEPS_MAX: usize = 16;
+
+/// How often a waiting rename looks whether its way has changed in this kernel, and how often it then asks for those names.
+const POLL: Duration = Duration::from_millis(10);
+const ASK_PAUSE: Duration = Duration::from_millis(200);
+
+/// The names by which the kernel had a rename's old name and its two parents, when it was sent back. Its paths need not have them all.
+pub struct Way {
+    source: Step,
+    above: Vec<Step>,
+    new_parent: Option<FileId>,
+    /// Whether the second walk has come to the old parent.
+    has_passed_parent: Cell<bool>,
+}
+
+struct Step {
+    dir: FileId,
+    name: Name,
+    inode: Option<NodeId>,
+}
+
+impl Way {
+    fn steps(&self) -> impl Iterator<Item = &Step> {
+        self.above.iter().chain([&self.source])
+    }
+}
 
 /// By thread.
 #[derive(Default)]
@@ -26,6 +60,8 @@ pub struct Losers(RefCell<FxHashMap<u32, Loser>>);
 struct Loser {
     since: Instant,
     source: Name,
+    /// Whether that has been empty.
+    is_excused: bool,
     stage: Stage,
 }
 
@@ -53,11 +89,10 @@ impl Losers {
         self.0.borrow().get(&thread).is_some_and(|it| it.source == *name)
     }
 
-    /// Notes that `source` has been empty during a request of `thread`.
-    pub fn add(&self, thread: u32, source: Name) {
+    fn add(&self, thread: u32, source: Name, is_excused: bool) {
         let mut losers = self.0.borrow_mut();
         make_room(&mut losers, |it| it.since);
-        losers.insert(thread, Loser { since: now(), source, stage: Stage::Walking });
+        losers.insert(thread, Loser { since: now(), source, is_excused, stage: Stage::Walking });
     }
 
     pub fn remove(&self, thread: u32) {
@@ -100,17 +135,68 @@ impl Losers {
 
     /// Whether a rename by `thread` between these `names` may say `ENOENT`.
     pub fn is_excused(&self, thread: u32, [from, to]: [&Name; 2]) -> bool {
-        let is_it =
-            |it: &Loser| it.source.1 == from.1 && matches!(&it.stage, Stage::AtTarget(it) if it == to);
+        let is_it = |it: &Loser| {
+            it.is_excused && it.source.1 == from.1 && matches!(&it.stage, Stage::AtTarget(it) if it == to)
+        };
         self.0.borrow().get(&thread).is_some_and(is_it)
     }
 }
 
 impl Adapter {
-    /// Whether `source` is empty now.
-    pub(super) async fn is_lost(&self, source: &Name) -> bool {
-        let Some(dir) = self.file_of(source.0) else { return false };
-        self.fs.resolve(dir, &source.1).await.is_ok_and(|(found, _)| found.is_none())
+    /// The way of a rename that is being sent back.
+    pub(super) fn way_of(&self, source: &Name, target: Option<&Name>) -> Option<Way> {
+        let inodes = self.cache.inodes.borrow();
+        let step = |name: Name| {
+            let inode = inodes.called(&name).map(|it| it.id);
+            Some(Step { dir: self.file_of(name.0)?, name, inode })
+        };
+        // Without the new parent, nothing would tell which check is the last.
+        let ends = target.into_iter().flat_map(|target| [source, target]);
+        let above =
+            ends.flat_map(|end| inodes.way_to(end).skip(1).take(STEPS_MAX)).filter_map(step).collect();
+        let new_parent = target.and_then(|target| self.file_of(target.0));
+        Some(Way { source: step(source.clone())?, above, new_parent, has_passed_parent: Cell::new(false) })
+    }
+
+    /// Whether the sender of `request`, which has no lock yet, may go on by rules 1 and 2. It counts as a loser then.
+    pub(super) async fn has_lost(&self, way: &Way, request: &Request) -> bool {
+        let is_empty = async |step: &Step| {
+            matches!(self.fs.resolve(step.dir, &step.name.1).await, Ok((None, _)) | Err(Error::Stale))
+        };
+        let dir = self.file_of(request.inode());
+        way.has_passed_parent.update(|has| has || dir == Some(way.source.dir));
+        let is_last = way.has_passed_parent.get() && dir == way.new_parent;
+        let is_excused = is_empty(&way.source).await;
+        let mut has_lost = is_excused;
+        if !is_last && request.opcode() == Some(Opcode::Getattr) {
+            for step in way.above.iter().filter(|step| self.has_changed(step)) {
+                has_lost = has_lost || is_empty(step).await;
+            }
+        }
+        if has_lost {
+            self.turns.losers.add(request.header.thread, way.source.name.clone(), is_excused);
+            way.steps().for_each(|step| self.have_way_checked(step.name.0));
+            let inodes = way.new_parent.and_then(|dir| self.cache.file(dir)).map(|dir| dir.inodes());
+            inodes.iter().flatten().for_each(|dir| self.have_way_checked(dir.id));
+        }
+        has_lost
+    }
+
+    /// Returns once [`Adapter::has_lost`]. This kernel follows each move on the way or forgets its directory, so until then nobody is asked.
+    pub(super) async fn until_lost(&self, way: &Way, request: &Request) {
+        loop {
+            sleep(POLL).await;
+            if way.steps().any(|step| self.has_changed(step)) {
+                if self.has_lost(way, request).await {
+                    return;
+                }
+                sleep(ASK_PAUSE).await;
+            }
+        }
+    }
+
+    fn has_changed(&self, step: &Step) -> bool {
+        self.cache.inodes.borrow().called(&step.name).map(|it| it.id) != step.inode
     }
 
     /// The error for one who is excused. On that the kernel drops the dentries of both `names` (`fuse_rename_common`), so those of

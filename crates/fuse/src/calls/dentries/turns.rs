@@ -11,7 +11,7 @@
 //! 3. A rename can turn out to have needed the turn when it has been made, as when a successor finishes it. It waits for that too then, and if it has to give up it says `EIO`.
 //! 4. Nobody waits for the turn or keeps it for a caller that has been killed, or on a node that is leaving.
 //! 5. A hand-over lets the reservation end first, and makes no new one. Second tries wait for the successor, which the tables tell of them.
-//! 6. Whoever has lost his old name to another rename leaves the queue. See `losers`.
+//! 6. Whoever has lost a name on his way to another rename leaves the queue. See `losers`.
 //! 7. A rename whose followers are slow passes the turn on, once they have all pledged.
 //!
 //! A second try that fails in the kernel ends without a request. So a reservation also ends after a lookup whose answer fails the rename,
@@ -25,12 +25,12 @@ use std::time::Duration;
 use allmend_env::{Instant, failpoint, now, reached, sleep, spawn, timeout};
 use allmend_format::FileId;
 use allmend_fs::{Followers, Rename, Turn};
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 
 use crate::cache::inodes::Name;
-use crate::calls::dentries::losers::Losers;
+use crate::calls::dentries::losers::{Losers, Way};
 use crate::calls::dentries::sightings::make_room;
 use crate::calls::{Adapter, Answer, errno};
 use crate::protocol::abi::{NodeId, Opcode};
@@ -75,7 +75,7 @@ pub struct Turns {
     /// The threads whose next request begins a second try.
     sent_back: RefCell<FxHashMap<u32, SentBack>>,
     reserved: RefCell<Option<Rc<Reservation>>>,
-    losers: Losers,
+    pub(super) losers: Losers,
     /// When each move of another node began to wait for this one to follow, the earliest first.
     awaited: RefCell<Vec<Instant>>,
     /// Whether rule 5 is in force.
@@ -88,8 +88,8 @@ type Goal = (Name, Rename);
 /// The old name of a rename, and its goal if that is known.
 type Aim = (Name, Option<Goal>);
 
-/// When a thread was sent back, and what it was to rename.
-type SentBack = (Instant, Option<Aim>);
+/// When a thread was sent back, what it was to rename, and by which way.
+type SentBack = (Instant, Option<Aim>, Option<Rc<Way>>);
 
 struct Reservation {
     thread: u32,
@@ -201,7 +201,7 @@ impl Turns {
 
     /// For one of those of an earlier node.
     pub fn inherit(&self, thread: u32) {
-        self.sent_back.borrow_mut().insert(thread, (now(), None));
+        self.sent_back.borrow_mut().insert(thread, (now(), None, None));
     }
 }
 
@@ -289,14 +289,15 @@ impl Adapter {
             return;
         }
         make_room(&mut self.turns.sent_back.borrow_mut(), |(since, ..)| *since);
-        self.turns.sent_back.borrow_mut().insert(thread, (now(), aim));
+        let way = aim.as_ref().and_then(|(source, goal)| self.way_of(source, goal.as_ref().map(|it| &it.0)));
+        self.turns.sent_back.borrow_mut().insert(thread, (now(), aim, way.map(Rc::new)));
         self.turns.losers.remove(thread);
         self.note_second_tries();
         self.have_way_checked(dir);
     }
 
     /// Has the walks that lead to `dir` send their checks, for a while.
-    fn have_way_checked(&self, dir: NodeId) {
+    pub(super) fn have_way_checked(&self, dir: NodeId) {
         for dir in self.way_up(dir) {
             dir.attributes.no_timeout_until.update(|until| until.max(now() + CHECKED_FOR));
             self.cache.try_expire(&dir);
@@ -321,11 +322,11 @@ impl Adapter {
         let sent_back = self.turns.sent_back.borrow().get(&thread).cloned();
         // A lookup may come with the kernel's locks, so a loser queues again only at a check.
         let may_wait = if losers.include(thread) { opcode == Getattr } else { is_on_its_way };
-        if let Some((_, aim)) = sent_back.filter(|_| may_wait && !self.turns.is_reserved_for(thread)) {
+        if let Some((_, aim, way)) = sent_back.filter(|_| may_wait && !self.turns.is_reserved_for(thread)) {
             failpoint("fuse.turn.second_try").await;
             let patience = if opcode == Getattr { PATIENTLY } else { RELUCTANTLY };
             let (t, k) = (now(), aim.as_ref().map_or("?", |it| if it.0.1.len() == 1 {"ring"} else {"other"}));
-            self.wait_and_reserve(request, aim, patience).await;
+            self.wait_and_reserve(request, aim, way.as_deref(), patience).await;
  tracing::info!("TRIAL queue-{k}-{} {}", if losers.include(thread) {"lost"} else {"got"}, t.elapsed().as_millis());
         }
         if !is_on_its_way || !losers.may_be_walking(thread) {
@@ -362,25 +363,17 @@ impl Adapter {
     }
 
     /// Rules 2 and 6, for a `request` of a second try that has no lock yet.
-    async fn wait_and_reserve(&self, request: &Request, aim: Option<Aim>, patience: Duration) {
-        let (thread, source) = (request.header.thread, aim.as_ref().map(|(source, _)| source.clone()));
-        let has_lost = async || {
-            let Some(source) = &source else { return false };
-            let is_lost = self.is_lost(source).await;
-            if is_lost {
-                self.turns.losers.add(thread, source.clone());
-                self.have_way_checked(source.0);
-            }
-            is_lost
-        };
-        // This kernel follows the rename that takes the name away, so there is no need to keep asking.
-        let on_record = || source.as_ref().and_then(|it| Some(self.cache.inodes.borrow().called(it)?.id));
-        let loss = async || {
-            let mut before = on_record();
-            while std::mem::replace(&mut before, on_record()) == before || !has_lost().await {
-                sleep(WANTED_POLL).await;
-            }
-        };
+    async fn wait_and_reserve(
+        &self,
+        request: &Request,
+        aim: Option<Aim>,
+        way: Option<&Way>,
+        patience: Duration,
+    ) {
+        let thread = request.header.thread;
+        let has_lost =
+            async || OptionFuture::from(way.map(|way| self.has_lost(way, request))).await == Some(true);
+        let loss = || OptionFuture::from(way.map(|way| self.until_lost(way, request)));
         let is_over = || self.is_past_turns(request) || self.turns.is_paused();
         self.turns.losers.remove(thread);
         if has_lost().await {
@@ -390,7 +383,7 @@ impl Adapter {
             let turn = tokio::select! {
                 biased;
                 turn = self.turn_unless(patience, is_over) => turn,
-                () = loss() => return reached("a rename left the queue, since it had lost its name"),
+                Some(()) = loss() => return reached("a rename left the queue, since it had lost a name"),
             };
             if let Ok(Some(turn)) = turn {
                 if has_lost().await {
