@@ -5,7 +5,7 @@
 //!
 //! 1. **A call that may walk `..` gets no attributes of a directory that the kernel has in the wrong parent.** It needs
 //!    them for that, and they name the parent, and rest on a lock that a move takes. So `..` depends on no message.
-//! 2. **A rename waits until the other nodes have followed,** however long that takes, unless they are silent. So it takes `turns`.
+//! 2. **A rename waits until the other nodes have followed,** however long that takes, unless they are silent. So it needs their pledges, or takes `turns`.
 //! 3. A lookup that contradicts a dentry makes the kernel drop it (`d_invalidate`), even if that has been moved since
 //!    the lookup began. The same thread then asks for that name again, and waits until the dentry is back.
 //! 4. A directory has one dentry. So a lookup of its new name *fetches* the inode that it has, and gets no alias.
@@ -19,8 +19,7 @@ use std::time::Duration;
 use allmend_env::{Instant, now, pause_for, reached, spawn, timeout};
 use allmend_format::FileId;
 use allmend_format::inode::FileKind;
-use allmend_fs::{Attr, FileRename, Place, Turn};
-use futures::FutureExt;
+use allmend_fs::{Attr, FileRename, Followers, Place, Turn};
 use futures::future::{LocalBoxFuture, join_all};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
@@ -55,7 +54,7 @@ type Contradiction = (Name, Weak<Inode>, Instant);
 pub struct Moves {
     /// How many moves this node has heard of, and the last of them.
     heard: Cell<usize>,
-    recent: RefCell<VecDeque<Place>>,
+    recent: RefCell<VecDeque<FileId>>,
     /// The names that directories' inodes have lately lost, and when. Users choose them, so this hash has a random key.
     former_names: RefCell<HashMap<Name, (Weak<Inode>, Instant)>>,
     /// By thread, the dentry that its last lookup may have contradicted.
@@ -73,15 +72,15 @@ impl Moves {
     pub fn may_have_moved(&self, heard: usize, dir: FileId) -> bool {
         let recent = self.recent.borrow();
         let first = recent.len().checked_sub(self.heard() - heard);
-        first.is_none_or(|first| recent.range(first..).any(|place| place.dir == dir))
+        first.is_none_or(|first| recent.range(first..).any(|moved| *moved == dir))
     }
 
-    fn note(&self, place: &Place) {
+    fn note(&self, dir: FileId) {
         let mut recent = self.recent.borrow_mut();
         if recent.len() == RECENT_MAX {
             recent.pop_front();
         }
-        recent.push_back(place.clone());
+        recent.push_back(dir);
         self.heard.update(|count| count + 1);
     }
 
@@ -116,6 +115,14 @@ pub(in crate::calls) fn can_move(inode: &Inode) -> bool {
 impl Follower for Adapter {
     fn moved(self: Rc<Self>, place: Place) -> LocalBoxFuture<'static, bool> {
         Box::pin(self.hear_of_move(place))
+    }
+
+    fn must_follow(self: Rc<Self>, dir: FileId) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async move {
+            self.cache.shed(dir).await;
+            self.moves.note(dir);
+            self.cache.file(dir).is_some()
+        })
     }
 
     fn renamed(self: Rc<Self>, rename: FileRename) -> LocalBoxFuture<'static, ()> {
@@ -174,7 +181,7 @@ impl Adapter {
                 is_home = timeout(patience, following).await;
             }
             if matches!(purpose, Purpose::Rename { .. }) && !matches!(is_home, Ok(true)) {
-                self.expect_second_try(request, inode.id, None, true);
+                self.expect_second_try(request, inode.id, None);
             }
         }
         if is_home.unwrap_or(false) { Ok(attr) } else { Err(Errno::STALE) }
@@ -226,21 +233,34 @@ impl Adapter {
         places: &[Place],
         files: Option<FileRename>,
         turn: Option<Turn>,
+        followers: Option<Rc<Followers>>,
     ) -> bool {
-        places.iter().for_each(|place| self.moves.note(place));
-        let announcement = async {
-            let mut heard = join_all(places.iter().map(|place| self.fs.announce_move(place))).await;
+        places.iter().for_each(|place| self.moves.note(place.dir));
+        let announce = async |followers: Option<&Followers>| {
+            let mut heard =
+                join_all(places.iter().map(|place| self.fs.announce_move(place, followers))).await;
             if let Some(files) = &files {
-                heard.push(self.fs.announce_rename(files).await);
+                heard.push(self.fs.announce_rename(files, followers).await);
             }
             if heard.contains(&false) {
                 count(&self.moves.unconfirmed);
             }
         };
-        match turn {
-            Some(_turn) => announcement.map(|()| true).await,
-            None => self.announce_out_of_turn(announcement).await,
-        }
+        let followers = match (turn, followers) {
+            (Some(_turn), _) => {
+                let open = files.iter().flat_map(|it| it.files).flatten();
+                let moved = Vec::from_iter(places.iter().map(|place| place.dir).chain(open));
+                tokio::select! {
+                    biased;
+                    () = announce(None) => return true,
+                    followers = self.pledges_in_place_of_turn(&moved) => followers,
+                }
+            }
+            (None, Some(followers)) => followers,
+            (None, None) => return self.announce_out_of_turn(announce(None)).await,
+        };
+        announce(Some(&followers)).await;
+        true
     }
 
     /// Starts to follow `dir`, unless the kernel has it only at `place`.
@@ -252,7 +272,7 @@ impl Adapter {
 
     /// Follows another node's move. False if that node should ask again.
     pub(crate) async fn hear_of_move(self: Rc<Self>, place: Place) -> bool {
-        self.moves.note(&place);
+        self.moves.note(place.dir);
         let following = async {
             let follow = |inode| self.follow(inode, Cause::Moved(Some(place.clone())));
             join_all(self.strays(place.dir, Some(&place)).iter().map(follow)).await;
