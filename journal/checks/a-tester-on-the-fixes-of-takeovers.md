@@ -1,7 +1,7 @@
 # The fixes of takeovers, at badc745c
 
 A tester (a model) read these fixes, and tried them on the release build, on Linux 7.3 and three cores of a busy machine. *Before* is `ddb0f336`. Paths are below `crates/`, and causes come from reading.
-The reproducers are in `tests/known-bugs/takeovers/`.
+The reproducers were in `tests/known-bugs/takeovers/` until their bugs were fixed.
 
 ## Finds
 
