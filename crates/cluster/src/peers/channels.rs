@@ -168,8 +168,18 @@ pub enum Channel {
     GatherHeld = 237,
     /// The same of these nodes only.
     RelayHeld = 238,
+    /// This rename of mine is about to move this file. Will you follow, whatever you rename yourself?
+    Pledge = 239,
+    /// Answer once this rename of yours has ended.
+    OutlastRename = 240,
+    /// Your forwarded call has its names locked, and moves this file. Will all follow?
+    GatherPledges = 241,
+    /// From a successor: ask me for the pledges that your renames need.
+    AskForPledges = 242,
     /// For a node that has had a file mapped for writing: record any copy into it that has been lost. Have you?
     LostCopies = 243,
+    /// A thin disk is full. Answer once you have unmapped what is free.
+    Unmapped = 250,
 }
 
 /// Whose work a message is, the most urgent first.
@@ -184,6 +194,19 @@ pub enum Class {
 }
 
 impl Channel {
+    /// Whether a program's work on files waits for a call with this `number`, and nothing but that work delays the answer.
+    pub(super) fn is_prompt(number: u8) -> bool {
+        const OF_OWNERS: [Channel; 8] = {
+            use Channel::{Describe, Find, Forward, List, ReceiptedUpdate, Stat, Update, Xattr};
+            [Find, Stat, List, Xattr, Describe, Update, ReceiptedUpdate, Forward]
+        };
+        const OF_OPENERS: [Channel; 8] = {
+            use Channel::{ChownNotice, Extended, FileRenamed, Moved, Raise, Read, Shrinking, Shrunk};
+            [Extended, Raise, Shrinking, Shrunk, ChownNotice, Moved, FileRenamed, Read]
+        };
+        OF_OWNERS.iter().chain(&OF_OPENERS).any(|channel| *channel as u8 == number)
+    }
+
     /// How urgent its messages are when a node is overloaded.
     pub const fn class(self) -> Class {
         match self {
@@ -225,6 +248,10 @@ impl Channel {
             | Self::HasNoTrust
             | Self::Entering
             | Self::Moving
+            | Self::Pledge
+            | Self::OutlastRename
+            | Self::GatherPledges
+            | Self::AskForPledges
             | Self::Freed
             | Self::Shrinking
             | Self::Raise
@@ -262,6 +289,7 @@ impl Channel {
             | Self::NewUsers
             | Self::QuotaStirred
             | Self::Full
+            | Self::Unmapped
             | Self::ExpectSnapshot
             | Self::EnterEpoch
             | Self::SnapshotDeleted
