@@ -6,6 +6,7 @@ Usage: as for publishing.py
 import fcntl
 import os
 import socket
+import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
 from ctypes import c_uint64
@@ -88,6 +89,27 @@ def gets_no_old_handle():
     client.connect()
     assert refusal(client.resume, "scene", file) not in (None, hex(NOT_FOUND))
     client.write(client.begin("scene", client.CHANGE)[0], b"new")
+
+
+def dates_nothing():
+    """A close, or a flush, comes after what a job has done to the file's time."""
+    client, path, early, late = SmbRequests(), node / "scene", 1_600_000_000, 1_700_000_000
+    date = struct.pack("<16xQ16x", (early + 11_644_473_600) * 10**7)
+    steps = {
+        "write": lambda: client.write(file, b"new"),
+        "date": lambda: client.set(file, 4, date),
+        "flush": lambda: client.call(client.FLUSH, struct.pack("<H6x16s", 24, file)),
+        "job": lambda: os.utime(path, (late, late)),
+    }
+    cases = {"write job": late, "write job flush": late, "write date job": late}
+    for case, moment in (cases | {"write date": early, "date write": early}).items():
+        put(scene="old")
+        os.chown(path, 7000, 7000)
+        file = client.begin("scene", client.CHANGE)[0]
+        for step in case.split():
+            steps[step]()
+        client.close(file)
+        assert path.stat().st_mtime == moment, case
 
 
 def meets_flocks():

@@ -36,6 +36,11 @@ fn after_a_cut_linuxs_smb_client_is_not_led_to_open_its_files_afresh() {
 }
 
 #[test]
+fn an_smb_close_leaves_a_file_the_time_that_a_job_has_given_it() {
+    expect(Gateway::samba, "dates_nothing");
+}
+
+#[test]
 fn an_nfs_clients_flock_and_a_jobs_exclude_each_other() {
     expect(Gateway::ganesha, "meets_flocks");
 }

@@ -7,7 +7,7 @@ from clients import BareNfs, SmbLock, opaque, words
 
 
 class SmbRequests(SmbLock):
-    QUERY_DIRECTORY, QUERY_INFO, SET_INFO = 14, 16, 17
+    FLUSH, QUERY_DIRECTORY, QUERY_INFO, SET_INFO = 7, 14, 16, 17
     READ, CHANGE, DELETE = 0x80000000, 0xC0000000, 0x10000
     SHARED, EXCLUSIVE, UNLOCKED = 0x11, 0x12, 0x4
 

@@ -3,10 +3,9 @@
 // - It deletes and renames an open file by the name that it remembers. Here it first tells the node which file it means, and the
 //   node compares that under the directory's lock (crates/fuse/src/calls/compat/nfs/servers.rs).
 // - It looks whether a new name is free, and then renames onto it. Here that is one call.
-// - It shows the time of writing that a file had at its first open. Here it shows the file's own.
 // - It takes a file for absent that is replaced just after it has found it. Here the open goes on, as any program's would.
 //
-// opens.c and ranges.c have the rest. All rely on the arguments of the functions of Samba's that they name. With a release for which those have
+// opens.c, ranges.c and times.c have the rest. All rely on the arguments of the functions of Samba's that they name. With a release for which those have
 // not been checked the module does nothing, and an exported node then lets Samba neither delete nor rename.
 
 #include <dlfcn.h>
@@ -15,12 +14,12 @@
 #include <string.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
-#include <time.h>
 
 #include "descriptors.h"
 #include "opens.h"
 #include "ranges.h"
 #include "rebind.h"
+#include "times.h"
 
 #define MEANT_ATTRIBUTE "system.allmend.meant"
 #define STATUS_REVISION_MISMATCH 0xC0000059
@@ -237,12 +236,6 @@ static int our_fstat(int fd, struct stat *attributes)
     return result;
 }
 
-static struct timespec no_remembered_time(void *share_modes)
-{
-    (void)share_modes;
-    return (struct timespec){.tv_nsec = UTIME_OMIT};
-}
-
 static bool is_release(const char *start)
 {
     const char *(*release)(void) = dlsym(RTLD_DEFAULT, "samba_version_string");
@@ -257,7 +250,6 @@ EXPORTED uint32_t samba_init_module(void *context)
         {"close_file_smb", our_close, &their_close},
         {"rename_internals_fsp", our_rename, &their_rename},
         {"smbd_smb2_request_process_create", our_open, &their_open},
-        {"get_share_mode_write_time", no_remembered_time, NULL},
         {"unlinkat", our_unlinkat, NULL},
         is_older ? (struct rebinding){"renameat", our_renameat, NULL} : (struct rebinding){"renameat2", our_renameat2, NULL},
         {"fremovexattr", our_fremovexattr, NULL},
@@ -268,6 +260,7 @@ EXPORTED uint32_t samba_init_module(void *context)
     bool is_known = (is_older || is_release("4.22.")) && descriptor_of && is_in_chain;
     const void *server = dlsym(RTLD_DEFAULT, "close_file_smb");
     bool is_bound = is_known && rebind(dlsym(RTLD_DEFAULT, "sys_fstat"), &(struct rebinding){"fstat", our_fstat, NULL}, 1)
-        && watch_opens_of(server) && watch_locks_of(server) && rebind(server, calls, sizeof calls / sizeof *calls);
+        && watch_opens_of(server) && watch_locks_of(server) && watch_times_of(server)
+        && rebind(server, calls, sizeof calls / sizeof *calls);
     return is_bound ? 0 : STATUS_REVISION_MISMATCH;
 }
