@@ -1,6 +1,6 @@
 # Linux's SMB client unlocks too soon
 
-**Open.** Both cases lose updates with no fault. In each, the server gets just what a sound program could send. NFS has neither.
+**Open.** Both cases lose updates with no fault. In each, the server gets just what a sound program could send. NFS has neither. The causes are inferred from trials, and were not checked against that release's source.
 
 ## Before its writes
 
@@ -28,8 +28,8 @@ None was built. The last is the narrowest refusal that would end the loss, and i
 
 **Cause.** The client gives the second open the first one's handle. At the close, `smb2_unlock_range` ends every `flock` of that handle.
 
-The unlock names its process, so the server could keep the lock until the close if that is not the one that took it. But a shell's `flock 9; flock -u 9` sends the same, and would then keep everybody waiting.
+A request has a field for its process, so the server could keep the lock until the close if that is not the one that took it. But a shell's `flock 9; flock -u 9` sends the same, and would then keep everybody waiting. That was not built.
 
 **The smallest change** is in the client: unlock only what the open file that is being closed has locked.
 
-It has no test: that would need the client itself, since its requests are a plain lock and unlock.
+**Test.** `an_smb_clients_flock_outlasts_another_programs_close` is expected to fail. It too only imitates that client.

@@ -300,7 +300,7 @@ class SmbLock:
 
     def connect(self):
         self.line = socket.create_connection(("127.0.0.1", 445)).makefile("rwb")
-        self.number = self.tree = self.session = 0
+        self.number = self.process = self.tree = self.session = 0
         self.call(self.NEGOTIATE, struct.pack("<HH32xH", 36, 1, 0x202))
         for login in [struct.pack("<II16x", 1, 0x201), struct.pack("<I48xI", 3, 0xA01)]:
             self.call(
@@ -323,8 +323,8 @@ class SmbLock:
     def header(self, command, flags=0, length=0):
         """`length` is that of a request which another follows in the same message."""
         self.number += 1
-        fields = command, 8, flags, length, self.number - 1, self.tree, self.session
-        return struct.pack("<4sH6xHHIIQ4xIQ16x", b"\xfeSMB", 64, *fields)
+        fields = command, 8, flags, length, self.number - 1, self.process, self.tree, self.session
+        return struct.pack("<4sH6xHHIIQIIQ16x", b"\xfeSMB", 64, *fields)
 
     def send(self, message):
         self.line.write(struct.pack(">I", len(message)) + message)

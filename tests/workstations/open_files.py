@@ -185,4 +185,14 @@ def writes_after_its_unlock():
     assert shown() == {"counter": "7"}, "it has overwritten the job's work"
 
 
+def loses_its_flock():
+    """Linux lets two programs share a handle, and unlocks that when the one without a lock closes the file."""
+    put(counter="0")
+    client = SmbRequests()
+    file = client.begin("counter", client.CHANGE)[0]
+    for client.process, how in [(1, client.EXCLUSIVE), (2, client.UNLOCKED)]:
+        client.lock(file, how)
+    assert not is_free("counter"), "a job has the lock too"
+
+
 globals()[name]()

@@ -71,3 +71,10 @@ fn an_smb_write_that_its_unlock_has_overtaken_spares_a_jobs_work() {
         expect(Gateway::samba, "writes_after_its_unlock")
     });
 }
+
+#[test]
+fn an_smb_clients_flock_outlasts_another_programs_close() {
+    allmend_env::known_bug("linuxs-smb-client-unlocks-too-soon", "a job has the lock too", || {
+        expect(Gateway::samba, "loses_its_flock")
+    });
+}
