@@ -190,8 +190,9 @@ def loses_its_flock():
     put(counter="0")
     client = SmbRequests()
     file = client.begin("counter", client.CHANGE)[0]
-    for client.process, how in [(1, client.EXCLUSIVE), (2, client.UNLOCKED)]:
-        client.lock(file, how)
+    client.lock(file, client.EXCLUSIVE)
+    client.process += 1
+    client.lock(file, client.UNLOCKED)
     assert not is_free("counter"), "a job has the lock too"
 
 
