@@ -165,6 +165,8 @@ One file for each: the problem, the options with their figures, and the wrong gu
 ## Checks
 
 - [the-list-of-wrong-answers](checks/the-list-of-wrong-answers.md): how each known way to lose data, answer wrongly or gain a right has ended.
+- [an hour on separate machines](checks/an-hour-on-separate-machines.md): 178 faults under the brief's load, and 256 and 1,024 nodes that evict nobody.
+- [an hour on a starved machine](checks/an-hour-on-a-starved-machine.md): the same load on a quarter of the cores that it needs.
 - [where-the-time-goes](checks/where-the-time-goes.md): `farm` on 64 machines beside its limit, from 64 to 1,024 nodes.
 - [final runs after 88b82143](checks/final-runs-after-88b82143.md): an hour of `farm` that a busy host ended, and the checks on LIO and under systemd.
 - [a-torn-append-and-42-errors](checks/a-torn-append-and-42-errors.md): like runs for two finds whose records are lost.
