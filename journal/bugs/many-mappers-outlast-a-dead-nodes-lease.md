@@ -21,6 +21,8 @@ A time now ends the wait only for a watchdog that does not say that it is droppi
 - **Pages without a pin** hold up the node's expiry. The watchdog answers the notice of the fence with `Dropping`, and the recoverer asks on (`cluster/src/recovery/notice.rs`). Before, that of a dead node without `--rejoin` said `Ready` at once.
 - **Pinned pages** prolong the lingering, by a new question. Every member asks it before it strikes an abandoned node off the list, and finds the watchdog in that slot's heartbeat (`liveness/lingering.rs`).
 - A watchdog that has said so is trusted for 2 s without another word. **A first version asked once** whether to list a node whose time was over, and one missed answer let its files change. Now any that has been heard is listed.
+- If its machine takes the call, it has 2 s to answer, and a call that fails is made once more. **At first it had one try of 0.1 s** if the fence came late, and one run in fifty was stale with 30% of the processors withheld.
+  A node that has asked for an early fence keeps the 0.1 s, since its successor ends the jobs whose pages were late.
 
 A sweep counts as dropping while its processes run or can run. One that is blocked does not, since a paused node's dirty page would keep everybody waiting. Once the node has ended for good, it counts until it has slept for 5 s.
 
@@ -36,7 +38,7 @@ To multiply the reckoning by the descriptors would miss mappers that fork, and w
 ## Cost
 
 The waits have no bound while a drop goes on, so a change can wait for over 20 s, and a dead node can keep its locks for over 30. The other choice is a stale read.
-With `--writable-mappings` the watchdog cannot tell pinned pages from the others, so there the whole recovery waits for them. Each member reads one sector for each lingering node.
+With `--writable-mappings` the watchdog cannot tell pinned pages from the others, so there the whole recovery waits for them. A node that is stopped together with its watchdog is recovered 2 s later, unless it has asked for an early fence. Each member reads one sector for each lingering node.
 
 ## What is left
 
@@ -45,4 +47,4 @@ A recoverer of 0.2.0 does not know the new answers. And a member that joins once
 
 ## Test
 
-`many_mappers_load_no_old_byte_after_their_nodes_death` and `the_watchdog_comes_before_jobs_in_other_sessions`. In the simulator, the three of `terms.rs` that use `die_slowly`. For the rest, `many_mappers.py unheard`, which is expected to fail.
+`many_mappers_load_no_old_byte_after_their_nodes_death` and `the_watchdog_comes_before_jobs_in_other_sessions`. In the simulator, the three of `terms.rs` that use `die_slowly`, and `a_watchdog_that_takes_the_call_and_is_slow_to_answer_is_waited_for`. For the rest, `many_mappers.py unheard`, which is expected to fail.

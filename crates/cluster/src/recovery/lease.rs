@@ -9,7 +9,7 @@ use allmend_format::view::State;
 use crate::liveness::lingering;
 use crate::liveness::registrant::Registrant;
 use crate::liveness::silence::Silence;
-use crate::liveness::terms::{LONGEST, lease_of, with_margin};
+use crate::liveness::terms::{LONGEST, lease_of, patience_of, with_margin};
 use crate::{Fenced, Result};
 
 /// Waits until a fenced node can no longer answer from any cache. If its kernel may still show pages then, the view
@@ -36,7 +36,7 @@ pub(crate) async fn wait_out(me: &Registrant, fenced: &Fenced, mut silence: Sile
     let mut is_heard = false;
     let count_out = async {
         if let Some(watchdog) = terms.watchdog {
-            is_heard = super::notice::tell(me, watchdog, lease_out).await;
+            is_heard = super::notice::tell(me, watchdog, lease_out, patience_of(terms).is_some()).await;
         }
         sleep_until(lease_out).await;
     };

@@ -39,10 +39,10 @@ pub fn notice_of_fence(token: [u8; 16]) -> [u8; 16] {
     token.map(|byte| !byte)
 }
 
-/// Tells `watchdog` once, and returns its answer.
-pub(crate) async fn ask(me: &Registrant, watchdog: WatchdogContact) -> Option<Readiness> {
+/// Tells `watchdog` once, and returns its answer. If its machine takes the call, it has so much `patience` in all.
+pub(crate) async fn ask(me: &Registrant, watchdog: WatchdogContact, patience: Duration) -> Option<Readiness> {
     let ask = async {
-        let mut stream = call_watchdog(me, watchdog.address).await?;
+        let mut stream = timeout(ANSWER_MAX, call_watchdog(me, watchdog.address)).await.ok()??;
         stream.write_all(&notice_of_fence(watchdog.token)).await.ok()?;
         let mut answer = Vec::new();
         _ = stream.take(2).read_to_end(&mut answer).await;
@@ -55,21 +55,30 @@ pub(crate) async fn ask(me: &Registrant, watchdog: WatchdogContact) -> Option<Re
             _ => Readiness::AtWork,
         })
     };
-    timeout(ANSWER_MAX, ask).await.ok()?
+    timeout(patience, ask).await.ok()?
 }
 
 /// Returns once `watchdog` has acted on the fence. The node's lease is waited for until `lease_out` in any case.
 /// False if it was never heard.
-pub(crate) async fn tell(me: &Registrant, watchdog: WatchdogContact, lease_out: Instant) -> bool {
-    let mut is_heard = false;
+///
+/// Unless the node has asked for `haste`, a watchdog that is only slow, or a stall of this node, does not pass for its absence.
+pub(crate) async fn tell(
+    me: &Registrant,
+    watchdog: WatchdogContact,
+    lease_out: Instant,
+    haste: bool,
+) -> bool {
+    let (patience, mut is_heard, mut is_first) = (if haste { ANSWER_MAX } else { TRUSTED_FOR }, false, true);
     let (mut began, mut trusted_until) = (lease_out.max(now()), Instant::ZERO);
     loop {
-        match ask(me, watchdog).await.inspect(|_| is_heard = true) {
+        let (asked, may_repeat) = (now(), std::mem::take(&mut is_first) && !haste);
+        match ask(me, watchdog, patience).await.inspect(|_| is_heard = true) {
             Some(Readiness::Ready) => return true,
             Some(Readiness::Dropping) => (began, trusted_until) = (began.max(now()), now() + TRUSTED_FOR),
             Some(Readiness::AtWork) if now() < began + WORK_MAX => {}
             Some(Readiness::HeldUp) if now() < began + HELD_UP_MAX => {}
             None if now() + ANSWER_MAX + PAUSE < lease_out => {}
+            None if may_repeat && asked.elapsed() < patience => {}
             _ if now() < trusted_until => {}
             _ => return is_heard,
         }

@@ -18,6 +18,7 @@ use allmend_format::view::{Roster, State};
 
 use crate::Timing;
 use crate::detection::unwatched::knock;
+use crate::liveness::lingering::ANSWER_MAX;
 use crate::liveness::registrant::Registrant;
 use crate::liveness::silence::{Port, Silence};
 use crate::recovery::notice;
@@ -83,7 +84,8 @@ impl Retention {
             return true;
         }
         let Some((watchdog, address)) = self.watchdog.zip(address) else { return false };
-        notice::ask(me, watchdog).await.is_some() && knock(me, self.dead, address, None).await != Port::Silent
+        notice::ask(me, watchdog, ANSWER_MAX).await.is_some()
+            && knock(me, self.dead, address, None).await != Port::Silent
     }
 }
 

@@ -195,6 +195,32 @@ fn a_node_lingers_for_as_long_as_its_watchdog_is_dropping_pinned_pages() {
 }
 
 #[test]
+fn a_watchdog_that_takes_the_call_and_is_slow_to_answer_is_waited_for() {
+    for (delay, expiry) in [(ms(1200), ms(5000)..ms(8000)), (ms(600_000), ms(2000)..ms(3000))] {
+        simulate(4, async || {
+            let farm = Farm::start(3, 3).await;
+            let contact = WatchdogContact { address: SocketAddr::new(farm.node(2).ip(), 99), token: [7; _] };
+            farm.node(2).set_watchdog(contact);
+            sleep(ms(300)).await;
+            let (dead, gone_at) = (farm.node(2).me(), sim::elapsed() + ms(5000));
+            farm.host(2).kill();
+            farm.host(2).spawn(async move {
+                let listener = Listener::bind(contact.address).await.unwrap();
+                loop {
+                    let (mut asker, _) = listener.accept().await;
+                    sleep(delay).await;
+                    let word = if sim::elapsed() < gone_at { Readiness::Dropping } else { Readiness::Ready };
+                    _ = asker.read_exact(&mut [0; 16]).await;
+                    _ = asker.write_all(&[word as u8]).await;
+                }
+            });
+            let has_expired = || farm.node(0).view().standing(dead).is_none_or(|it| it == Expired);
+            assert!(expiry.contains(&until("it expires", has_expired).await));
+        });
+    }
+}
+
+#[test]
 fn a_watchdog_that_falls_silent_at_its_work_is_not_waited_for() {
     for (time, meanwhile) in [(Duration::ZERO, Readiness::Dropping), (ms(60), Readiness::Ready)] {
         simulate(4, async || {
