@@ -56,6 +56,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [late-requests](decisions/late-requests.md): keeping a holder from serving a node that has been recovered.
 - [fresh-files](decisions/fresh-files.md): the second miss fetches a directory, measured with real programs; a job's start; `READDIRPLUS`.
 - [prefetching](decisions/prefetching.md): locks, inodes and small files come in bulk ahead of a walk, and the node polls for its next call.
+- [renames-go-by-pledges](decisions/renames-go-by-pledges.md): a rename waits only for nodes whose own renames are younger, and takes the turn only if one refuses.
 - [renames-take-turns](decisions/renames-take-turns.md): a rename waits until the other kernels have followed, and one lock keeps two from waiting for each other.
 - [name-locks](decisions/name-locks.md): a second lock for each directory; built, measured, and removed.
 - [moving-directories](decisions/moving-directories.md): a move locks its own ancestors, and not the whole tree.
@@ -210,6 +211,8 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [The fixes of takeovers, at badc745c](checks/a-tester-on-the-fixes-of-takeovers.md)
 - [Cached reads, mappings and programs at `0ffce882`](checks/cached-reads-and-programs-at-0ffce882.md)
 - [Upgrades and the operator's tools at `0ffce882`](checks/upgrades-and-tools-at-0ffce882.md)
+- [Upgrades and the operator's tools at `2d18e68b`](checks/upgrades-and-tools-at-2d18e68b.md)
+- [Linux's own clients, and real programs, at `2d18e68b`](checks/clients-and-programs-at-2d18e68b.md)
 - [Where the time goes, on one LUN](checks/where-the-time-goes-on-one-lun.md)
 - [The fixes of the trash and of the gateways, at 2e2ccc74](checks/a-tester-on-the-trash-and-the-gateways.md)
 - [A tester on the turns on LIO](checks/a-tester-on-the-turns-on-lio.md)
@@ -235,7 +238,8 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Two nodes took one slot on LIO](bugs/two-nodes-took-one-slot-on-lio.md)
 - [Many mappers keep a dead node's pages for longer than it has stated](bugs/many-mappers-outlast-a-dead-nodes-lease.md)
 - [Half a login stopped every fence on LIO](bugs/half-a-login-stopped-every-fence.md)
-- [A long read sees half of a write](bugs/a-long-read-sees-half-a-write.md)
+- [A long read saw half of a write](bugs/a-long-read-sees-half-a-write.md)
+- [A cached read ends short before its error](bugs/a-cached-read-ends-short-before-an-error.md)
 - [A write that succeeded was seen torn](bugs/a-finished-write-was-seen-torn.md)
 - [A create never returned after a takeover](bugs/a-create-spun-after-a-takeover.md)
 - [The turn of renames jammed](bugs/the-turn-of-renames-jammed.md)
@@ -266,6 +270,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A writer of LMDB slept for ever](bugs/a-futex-was-woken-on-one-node-only.md)
 - [A failover that held a node several times got it fenced](bugs/repeated-holds-are-taken-for-lag.md)
 - [An SMB client outlived its lock](bugs/an-smb-client-outlived-its-lock.md)
+- [Linux's SMB client unlocks too soon](bugs/linuxs-smb-client-unlocks-too-soon.md)
 - [Samba deleted a newer file](bugs/samba-deleted-a-newer-file.md)
 - [`mkfs --force` wiped a mounted volume, and `fsck` fenced its nodes](bugs/tools-take-a-mounted-volume.md)
 - [One unreadable coordinating sector stopped every mount, recovery or repair](bugs/unreadable-sector-stops-mounts-and-repair.md)
@@ -273,6 +278,8 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [`fsync` confirmed a write that had died with its node](bugs/fsync-confirmed-a-write-that-died-with-its-node.md)
 - [A script went on after its step had lost something](bugs/a-script-outlived-its-steps-loss.md)
 - [A refused change barred its job at a takeover](bugs/a-refusal-barred-its-job.md)
+- [Exchanged files showed as deleted after a takeover](bugs/an-exchange-was-recorded-twice.md)
+- [A successor sent a rename back a second time](bugs/a-successor-forgot-a-second-trys-target.md)
 - [A thin disk stays full for a minute after a takeover](bugs/a-thin-disk-stays-full-after-a-takeover.md)
 - [A bit that is flipped on the way slows a recovery](bugs/a-flipped-heartbeat-slows-a-recovery.md)
 - [A job that reads its own file by sendfile is barred](bugs/sendfile-barred-its-job.md)
@@ -366,8 +373,15 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [The manual's restore of a damaged file did nothing](bugs/the-manuals-restore-did-nothing.md)
 - [Bytes that `sendfile` had sent turned into zeros](bugs/sent-bytes-turned-into-zeros.md)
 - [Over SMB, every file dated from 1970](bugs/samba-showed-wrong-times.md)
+- [An SMB delete took a later render](bugs/an-smb-delete-took-a-later-render.md)
+- [A save over SMB lost both versions](bugs/a-save-over-smb-lost-both-versions.md)
+- [A workstation's lock did not keep jobs out](bugs/a-workstations-lock-missed-jobs.md)
 - [The node knew only the mount that it had made](bugs/mounts-of-containers-were-not-found.md)
 - [Everybody waited for a whole sweep](bugs/everybody-waited-for-a-whole-sweep.md)
+- [A call's work and memory grew faster than its job](bugs/work-grew-faster-than-its-job.md)
+- [A job's open file was freed while the trash stayed](bugs/an-open-file-went-before-the-trash.md)
+- [Garbage took a job's open file along](bugs/garbage-took-an-open-file.md)
+- [Scratch files emptied the trash of a thin disk](bugs/scratch-files-emptied-the-trash-of-a-thin-disk.md)
 - [Deep trees broke the operator's tools](bugs/deep-trees-broke-the-operators-tools.md)
 - [An upgrade forgot some of the jobs that the old node had barred](bugs/an-upgrade-forgot-barred-jobs.md)
 - [An estimate emptied the trash](bugs/an-estimate-emptied-the-trash.md)
@@ -676,6 +690,11 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Failovers cost the reservation](bugs/failovers-cost-the-reservation.md)
 - [A successor joined after 10 s, though no member had answered](bugs/a-successor-joined-after-a-timeout.md)
 - [A cut of milliseconds got a joining node evicted](bugs/a-lost-first-packet-evicted-a-newcomer.md)
+- [A starved machine held up the farm](bugs/a-starved-machine-held-up-the-farm.md)
+- [A full network was taken for a split](bugs/a-full-network-was-taken-for-a-split.md)
+- [A machine that had stalled before was fenced early](bugs/a-shaky-machine-was-fenced-early.md)
+- [A machine counted as dark for the time in which it had talked](bugs/darkness-counted-from-the-last-heartbeat.md)
+- [A node that was leaving gave up, or reported a loss that was none](bugs/a-leaver-gave-up-in-a-queue.md)
 - [A node that was a little slow was suspected and cleared for ever](bugs/a-slightly-slow-node-was-suspected-for-ever.md)
 - [An overload collapsed into repeated reads](bugs/overload-collapsed-into-repeated-reads.md)
 - [An overloaded disk got healthy nodes fenced](bugs/an-overloaded-disk-got-nodes-fenced.md)

@@ -1,7 +1,7 @@
 //! Giving up the trash early, for space. The oldest records of all bins go first, and one node at a time takes them.
 //!
 //! A call that has been refused has a bounded part freed, and tries again. Nothing goes on what another node has said of the
-//! disk, nor on an estimate of how full the volume is.
+//! disk, nor on an estimate of how full the volume is, nor for a thin disk that free space has filled.
 
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ const SPARED_ARE_SWEPT_WITHIN: Duration = Duration::from_secs(15);
 /// Nothing tells how much a thin disk lacks. It gets 16 MiB, and twice as much each time that it is soon full again.
 const PORTION_BLOCKS_MIN: u64 = 1 << 12;
 const PORTION_BLOCKS_MAX: u64 = 1 << 18;
-const SOON_FULL_AGAIN: Duration = Duration::from_secs(2);
+const SOON_FULL_AGAIN: Duration = Duration::from_secs(5);
 
 /// The time for a portion to be unmapped, and for the journal to try the disk again.
 const PORTION_PAUSE: Duration = Duration::from_secs(1);
@@ -49,6 +49,12 @@ impl Fs {
         Interrupt::default().scope(give).await
     }
 
+    /// Whether the trash has nothing to give just now.
+    pub(crate) async fn finds_trash_empty(&self) -> bool {
+        !self.superblock.features.may_have_trash()
+            || self.look_whether_empty().await.is_ok() && self.trash.found_empty_at.get().is_some()
+    }
+
     /// Whether calls lack space although the trash has nothing to give, so that whatever it took in would have to go at once.
     pub(crate) fn has_no_room_for_trash(&self) -> bool {
         self.is_out_of_space()
@@ -63,7 +69,7 @@ impl Fs {
             self.look_whether_empty().await?;
         }
         let view = self.cluster.view();
-        // Deleted files that are spared for a successor look like used space. A shortage takes those before the trash.
+        // Deleted files that are spared for a successor look like used space, and the trash is not to go for that unasked.
         if self.others_if_calm().is_none() {
             self.trash.spared_until.set(env::now() + SPARED_ARE_SWEPT_WITHIN);
         }
@@ -87,12 +93,15 @@ impl Fs {
 
     /// Frees one portion, unless the disk has not been tried since the last. False if the trash has nothing to give.
     async fn give_to_thin_disk(&self) -> Result<bool> {
-        let mut last = self.trash.last_portion.lock().await;
+        let (refused_at, mut last) = (env::now(), self.trash.last_portion.lock().await);
         let portion = match *last {
             Some((_, at)) if at.elapsed() < PORTION_PAUSE => return Ok(true),
             Some((blocks, at)) if at.elapsed() < SOON_FULL_AGAIN => PORTION_BLOCKS_MAX.min(2 * blocks),
             _ => PORTION_BLOCKS_MIN,
         };
+        if !self.finds_trash_empty().await && !self.stays_full(refused_at).await {
+            return Ok(true);
+        }
         let mut given = 0;
         while given < portion {
             // If another node is making room, the disk is tried again first.

@@ -13,6 +13,7 @@ use allmend_fs::{
 };
 
 use crate::rig::*;
+use crate::successors::rejoining;
 
 const BEFORE_COMMIT: &str = "journal.commit.before_write";
 const AFTER_COMMIT: &str = "journal.commit.after_write";
@@ -59,7 +60,18 @@ async fn write(fs: &Fs, file: FileId, at: WriteAt, data: &[u8]) -> Result<()> {
 
 /// Two nodes and a file with these `contents`, which the first holds and has nothing left to commit for.
 async fn file_with(rig: &Rig, contents: Vec<u8>) -> (Node, Node, FileId) {
-    let (victim, other) = (rig.mount().await, rig.mount().await);
+    file_of(rig, rig.mount().await, contents).await
+}
+
+/// A node as the adapter sets it up for a mount that rejoins.
+async fn with_margin(rig: &Rig, is_successor: bool) -> Node {
+    let node = rig.mount_with(rejoining(is_successor)).await;
+    node.run(async |fs| fs.keep_margin()).await;
+    node
+}
+
+async fn file_of(rig: &Rig, victim: Node, contents: Vec<u8>) -> (Node, Node, FileId) {
+    let other = rig.mount().await;
     let file = victim.run(async move |fs| put(fs, fs.root(), "file", &contents).await.unwrap()).await;
     sleep(Duration::from_secs(10)).await;
     (victim, other, file)
@@ -191,6 +203,8 @@ async fn fill_if(is_full: bool, node: &Node) {
                     end += step;
                 }
             }
+            let usage = fs.statfs().await.unwrap();
+            assert!(usage.free_blocks < usage.blocks / 400, "it is refused beside free space: {usage:?}");
         };
         node.run(fill).await;
     }
@@ -228,7 +242,8 @@ fn an_overwrite_whose_commit_has_not_landed_comes_after_another_nodes() {
 }
 
 #[test]
-fn on_a_full_volume_one_that_may_have_shown_is_finished_unless_that_would_undo_a_later_one() {
+fn without_a_margin_on_a_full_volume_one_that_may_have_shown_is_finished_unless_that_would_undo_a_later_one()
+{
     let cases = [
         (BEFORE_COMMIT, Some(0), Ok("ours")),
         ("fs.write_back.before_data", None, Ok("ours")),
@@ -242,7 +257,7 @@ fn on_a_full_volume_one_that_may_have_shown_is_finished_unless_that_would_undo_a
 /// The overwrite is of a block that has been written, and of one that has only been set aside.
 fn read_amid_an_overwrite(is_full: bool) {
     on_volume(256 * MIB, async |rig| {
-        let (victim, other, file) = file_with(rig, vec![b'.'; 4096]).await;
+        let (victim, other, file) = file_of(rig, with_margin(rig, false).await, vec![b'.'; 4096]).await;
         let extend = async move |fs: &Fs| {
             let (handle, _) = fs.open(file).await?;
             fs.allocate(&handle, Allocate::Reserve { keep_size: false }, 0, 8192).await
@@ -266,7 +281,44 @@ fn nobody_sees_a_part_of_an_overwrite_that_a_successor_finishes() {
 
 #[test]
 fn nor_on_a_full_volume() {
-    allmend_env::known_bug("a-finished-write-was-seen-torn", "seen torn", || read_amid_an_overwrite(true));
+    read_amid_an_overwrite(true);
+}
+
+/// Has one node after another overwrite tiles of a file, eight at a time and more than a thin disk gives new storage for, and die in one more.
+fn overwrite_tiles(is_full: bool) {
+    const TILE: usize = MIB as usize;
+    on_volume(4096 * MIB, async |rig| {
+        let (mut victim, other, file) =
+            file_of(rig, with_margin(rig, false).await, vec![b'.'; 9 * TILE]).await;
+        fill_if(is_full, &other).await;
+        let tile = move |place: u64, value: u8| {
+            async move |fs: &Fs| write(fs, file, WriteAt::Offset(place * MIB), &vec![value; TILE]).await
+        };
+        for value in [b'a', b'b', b'c'] {
+            for _ in 0..4 {
+                let calls = (0..8).map(|place| Call::default().make(&victim, tile(place, value)));
+                futures::future::try_join_all(calls).await.unwrap();
+            }
+            let call = Call::default();
+            call.die_at(rig, &victim, SENT, tile(0, b'n')).await;
+            other.run(async move |fs| tile(8, value)(fs).await.unwrap()).await;
+            let seen = other.run(async move |fs| contents(fs, file).await).await;
+            assert!(seen == vec![value; 9 * TILE], "a write has shown before its commit");
+            victim = with_margin(rig, true).await;
+            call.make(&victim, tile(0, b'n')).await.unwrap();
+            assert!(other.run(async move |fs| contents(fs, file).await).await[..TILE] == vec![b'n'; TILE]);
+        }
+    });
+}
+
+#[test]
+fn nor_amid_heavy_overwriting_on_a_thin_disk() {
+    overwrite_tiles(false);
+}
+
+#[test]
+fn nor_if_the_volume_stays_full_through_several_takeovers() {
+    overwrite_tiles(true);
 }
 
 #[test]
@@ -274,7 +326,7 @@ fn overwrites_that_move_take_no_more_space_than_there_is() {
     on_volume(256 * MIB, async |rig| {
         let (node, other, file) = file_with(rig, vec![0; 8 * MIB as usize]).await;
         let mut expected = vec![0; 8 * MIB as usize];
-        // They write more than the volume's size, within a thin disk's ration, and cut the file into many extents.
+        // They write more than the volume's size, with pauses, and cut the file into many extents.
         for round in 0..1000 {
             if round % 24 == 0 {
                 sleep(Duration::from_secs(60)).await;
