@@ -10,7 +10,6 @@
 //! a guardian may pause at any line. On a disk at which nodes take turns the mark is only a look, and the node goes by its clock.
 
 use std::cell::Cell;
-use std::rc::Rc;
 
 use allmend_env::{failpoint, now, reached, sleep_until};
 use allmend_format::NodeId;
@@ -69,7 +68,7 @@ pub(crate) async fn clear_self(node: &Node) -> Result<()> {
         tracing::info!("this node was suspected, and has cleared itself");
         reached("a suspect cleared itself");
         me.count(|stats| stats.suspicions_cleared += 1);
-        me.spawn(Rc::clone(me), async |me| me.ask_for_time_if_shaky().await);
+        me.ask_for_time_if_shaky();
     }
     if was_void.get() {
         tracing::warn!("this node was silent for longer than its lease, and drops what it had only read");

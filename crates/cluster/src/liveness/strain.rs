@@ -189,16 +189,18 @@ impl Registrant {
     }
 
     /// Follows a suspicion of this node. If it has stalled while the rest were punctual, its machine is likely to do that again.
-    pub async fn ask_for_time_if_shaky(&self) {
+    pub fn ask_for_time_if_shaky(self: &Rc<Self>) {
         let was_at_rest =
             self.is_hasty() && self.heartbeats_sent.get() - self.terms.hold_ended.get() >= BEATS_OF_REST;
         if was_at_rest && self.clock.lateness() >= self.timing.beat && self.is_calm() {
-            // By then those who have stalled with it have said so.
-            sleep(HALF_LIFE / 4).await;
-            if self.look_for_strain().await.is_ok() && self.lateness_of_the_rest() < self.timing.beat {
-                reached("a node that had stalled gave up its early fence");
-                self.terms.shaky_until.set(now() + SHAKY_TIME);
-            }
+            self.spawn(self.clone(), async |me| {
+                // By then those who have stalled with it have said so.
+                sleep(HALF_LIFE / 4).await;
+                if me.look_for_strain().await.is_ok() && me.lateness_of_the_rest() < me.timing.beat {
+                    reached("a node that had stalled gave up its early fence");
+                    me.terms.shaky_until.set(now() + SHAKY_TIME);
+                }
+            });
         }
     }
 
