@@ -42,6 +42,8 @@ const LOGIN_PATIENCE: Duration = Duration::from_millis(400);
 /// A disk that loses power in the middle of a login sends no reset, and waiting the whole timeout for it can get
 /// a node fenced. So an attempt is given up this soon, unless the one before it was slow too.
 const FIRST_LOGIN_MAX: Duration = Duration::from_millis(2500);
+/// That time is waited in so many parts, so that a stall of this process uses up only one.
+const FIRST_LOGIN_PARTS: u32 = 10;
 
 pub(crate) struct Path {
     /// Its place among the session's paths, which no other has.
@@ -316,9 +318,11 @@ impl Path {
             let began = allmend_env::now();
             let outcome = match is_patient {
                 true => self.log_in(session).await,
-                false => allmend_env::timeout(FIRST_LOGIN_MAX, self.log_in(session))
-                    .await
-                    .unwrap_or_else(|_| Err(io::Error::other("the target does not answer the login"))),
+                false => tokio::select! {
+                    biased;
+                    outcome = self.log_in(session) => outcome,
+                    () = outlast_first_login() => Err(io::Error::other("the target does not answer the login")),
+                },
             };
             is_patient = allmend_env::now() - began >= FIRST_LOGIN_MAX;
             let is_refused = outcome.as_ref().is_err_and(|error| error.kind() == UNAUTHORIZED);
@@ -407,5 +411,11 @@ async fn stay_away(session: &Session, pause: Duration) {
     sleep(pause.min(RESPITE_MAX_ON_THE_ONLY_PATH)).await;
     if let Some(rest) = pause.min(RESPITE_MAX).checked_sub(RESPITE_MAX_ON_THE_ONLY_PATH) {
         allmend_env::pause_for(rest, session.until(|| !session.has_carrier())).await;
+    }
+}
+
+async fn outlast_first_login() {
+    for _ in 0..FIRST_LOGIN_PARTS {
+        sleep(FIRST_LOGIN_MAX / FIRST_LOGIN_PARTS).await;
     }
 }

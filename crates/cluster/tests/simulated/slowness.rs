@@ -332,3 +332,26 @@ fn a_machine_that_talked_without_the_disk_is_dark_only_from_when_it_fell_silent(
         assert_eq!(farm.members().len(), 4);
     });
 }
+
+#[test]
+fn a_stall_in_the_middle_of_a_login_does_not_make_it_begin_again() {
+    simulate(4, async || {
+        let farm = start(1, 1).await;
+        let (host, node) = (farm.host(0), farm.node(0));
+        sim::set_link_delay(host, farm.disk.host(), ms(100));
+        let mut logins = Vec::new();
+        for stalls in [1, 2] {
+            let before = farm.disk.counters().logins;
+            for _ in 0..stalls {
+                host.pause();
+                sleep(ms(3000)).await;
+                host.resume();
+                sleep(ms(350)).await;
+            }
+            sleep(ms(10_000)).await;
+            assert!(node.lease_end() > host.now());
+            logins.push(farm.disk.counters().logins - before);
+        }
+        assert_eq!(logins[0], logins[1]);
+    });
+}
