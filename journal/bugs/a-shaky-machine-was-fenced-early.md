@@ -2,7 +2,7 @@
 
 ## How it showed
 
-In [an hour on separate machines](../checks/an-hour-on-separate-machines.md), one lost 46% of its time to its host. Its node was suspected and cleared itself, and 18 s later it was fenced after 380 ms of silence.
+In [an hour on separate machines](../checks/an-hour-on-separate-machines.md), one lost 46% of its time to its host. Its node was suspected and cleared itself, and 18 s later it was fenced after 380 ms of silence. Another node went in the same way, 34 s after its suspicion.
 
 ## Cause
 
