@@ -32,8 +32,21 @@ Two special rules for newcomers then changed nothing. The judge had kept the ans
 
 ## Test
 
-`sweep::a_full_network_is_not_taken_for_a_split_one`. Nothing was run on separate machines.
+`sweep::a_full_network_is_not_taken_for_a_split_one`.
 
 ## Cost
 
 A real cut on such a network can take several surveys. With messages of up to 3 s it took 21 to 36 s, against 24 to 50 before. On processors that are ten times too slow, the worst of four seeds took 56 s, against 42. Splits of 256 and 1,024 calm nodes take as long as before.
+
+## What is left
+
+Twelve real nodes had their links to each other narrowed by `tc`, each to the rate below and up to 165 kbit/s more, while the disk's stayed wide. Half of the ports then failed for 0.9 s. These were fenced in 50 s, in one run each:
+
+| kbit/s | Before | After |
+|---|--:|--:|
+| 500 | 4 | 0 |
+| 250 | 11 | 11 |
+| 100 | 12 | 12 |
+
+On the narrower links the first survey evicts nobody, but a later one evicts nearly all. Most likely the surveys' own calls, of over 9 KB each, and their repeats on new connections fill the links until no answer comes at all. That looks just like a failure of the whole network.
+A node could count a call as under way while its bytes keep arriving. That was not tried.
