@@ -15,9 +15,10 @@ Through a plain read-only descriptor that is allowed, as on ext4. With `O_RDWR` 
 |---|---|---|
 | 1 MiB and 4 KiB | More follows. | Until the thread's next request, for 1 s at most |
 | Less than a page short of all the pages that the kernel allows | The buffer begins within a page, and more follows. | The same |
-| Just 256 pages, if the kernel allows no more | Either. | The same, but for 0.1 s, and not beyond 32 such pieces |
+| Just 256 pages, if the kernel allows no more; or as in the last row, but after another piece | Either. | The same, but for 0.1 s, and not beyond 32 such pieces |
 
 The tester's script, with `O_RDWR`, found 199 mixes in 200 reads before, and none after.
+The first form took every request of the second kind for a new call. A tester (a model) then tore 31 of 60 reads of 2,095,000 bytes, whose last piece is of that length.
 
 | Option | Why not |
 |---|---|
@@ -32,7 +33,7 @@ The tester's script, with `O_RDWR`, found 199 mixes in 200 reads before, and non
 
 - A write waits for a whole read, as on XFS.
 - Without the packages' `fs.fuse.max_pages_limit`, it also waits up to 0.1 s after an aligned read of just 1 MiB, and for up to 32 of those if they follow each other through the file.
-- The threads that answer cached reads leave such pieces to the event loop.
+- The threads that answer cached reads leave such pieces to the event loop. One job's cached reads of just 1 MiB took 0.57, 0.50 and 0.60 ms, against 0.39, 0.28 and 0.41 before, without that setting and on a busy machine.
 
 ## What is left
 

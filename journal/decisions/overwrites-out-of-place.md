@@ -32,6 +32,8 @@ The simulator's campaign allows only 8 free blocks at an `ENOSPC`, and failed wh
 
 Another node adopts a dead one's pool, margin and all. So a successor that finds no space nearby calls some in, for 1 s at most and never beside a silent node.
 
+The first form filled the margin only now and then, and passed by luck. A successor's overwrites took its blocks as spare ones, and a round then called in the rest. Now every reservation that ends fills it, and one overwrite at a time asks the others.
+
 | Not built | Why |
 |---|---|
 | Keep the margin whatever the pool has, as a debt | A call that wants three blocks would take over a hundred rounds to fill it first. |
@@ -68,6 +70,14 @@ Now that note names its commit, and counts only if that has landed.
 | Another node's read of 32 MiB after 2,000 of those, ms | 177, 114, 91 | 115, 115, 120 |
 
 The noise hides any difference. An array of spinning disks would show the last one.
+
+To reuse vacated blocks, against writing in place beyond the ration: release builds in turn, a thin disk of 300 us, a busy machine, and a file of 32 MiB.
+
+| ms | In place | Reused |
+|---|--:|--:|
+| An overwrite of 1 MiB | 8.2, 9.1, 8.5 | 7.3, 8.6, 7.1 |
+| One of 4 KiB | 3.1, 3.0, 2.8 | 2.8, 2.9, 3.3 |
+| One of 1 MiB after 2,500 of those | 9.1, 8.0, 10.3 | 12.8, 15.5, 15.8 |
 
 ## Checks
 

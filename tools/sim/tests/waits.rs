@@ -104,6 +104,8 @@ fn no_write_comes_between_the_pieces_of_a_long_read() {
     {
         assert_eq!(amid_a_long_read(&pieces, Duration::from_millis(pause_ms)), 3, "{pieces:?}");
     }
+    // A last piece can look like a first.
+    assert_eq!(amid_a_long_read(&[MIB - 16, MIB - 2000], Duration::from_millis(50)), 2);
 }
 
 #[test]
@@ -111,4 +113,5 @@ fn one_comes_after_a_short_read_and_is_kept_out_by_no_scan_or_idle_reader() {
     assert_eq!(amid_a_long_read(&[MIB / 2; 3], Duration::from_millis(50)), 1);
     assert_eq!(amid_a_long_read(&[MIB; 3], Duration::from_millis(200)), 1);
     assert_eq!(amid_a_long_read(&[MIB; 40], Duration::from_millis(50)), 32);
+    assert_eq!(amid_a_long_read(&[MIB - 576; 40], Duration::from_millis(50)), 32);
 }

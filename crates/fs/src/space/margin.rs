@@ -50,6 +50,7 @@ impl Allocator {
     /// Has this node keep a margin. Only one whose calls keep [notes](crate::Intent) has any use for it.
     pub fn keep_margin(&self) {
         self.pool.margin.is_kept.set(true);
+        self.tend_margin();
         self.pool.stirred.notify_one();
     }
 

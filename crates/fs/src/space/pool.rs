@@ -403,9 +403,7 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         self.resize(0);
-        if self.loan.get().is_some() {
-            self.pool.fill_margin();
-        }
+        self.pool.fill_margin();
     }
 }
 

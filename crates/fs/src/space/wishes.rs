@@ -43,15 +43,14 @@ impl Reservation {
 impl Allocator {
     /// Answers the open wish of `space`, whose call holds no lock.
     pub(super) async fn grant_or_deny(&self, space: &Reservation) -> Result<()> {
-        let (blocks, had) = (space.wished_blocks.replace(Some(0)).unwrap_or_default(), space.blocks());
-        if !self.grant_nearby(space, blocks).await? && !self.grant_from_afar(space, blocks, had).await {
+        if !self.grant(space, space.wished_blocks.replace(Some(0)).unwrap_or_default()).await? {
             env::reached("a call did without the space that it had wished for");
             space.give_up_wishes();
         }
         Ok(())
     }
 
-    async fn grant_nearby(&self, space: &Reservation, blocks: u64) -> Result<bool> {
+    async fn grant(&self, space: &Reservation, blocks: u64) -> Result<bool> {
         let (Some(_turn), had) = (self.trading_turn(), space.blocks()) else { return Ok(false) };
         if !self.pool.is_frugal() {
             let _gathering = self.pool.gathering.lock().await;
@@ -76,26 +75,24 @@ impl Allocator {
             }
             self.end_quarantine().await?;
             if !is_lent {
+                self.call_in_for_margin(blocks.saturating_sub(had)).await;
                 return Ok(space.ensure_with_margin(blocks));
             }
         }
         Ok(true)
     }
 
-    /// A successor begins with no margin, since another node has adopted what its predecessor had.
-    async fn grant_from_afar(&self, space: &Reservation, blocks: u64, had: u64) -> bool {
+    /// Asks the other nodes for what the pool lacks of `blocks`. A successor has no margin if one of them has adopted its pool.
+    async fn call_in_for_margin(&self, blocks: u64) {
         let margin = &self.pool.margin;
-        if !margin.is_kept.get()
-            || env::now() < margin.resting_until.get()
-            || is_stalled(&self.cluster.view())
+        let lacking = blocks.saturating_sub(margin.blocks.get() + self.pool.spare_blocks());
+        let may_ask = margin.is_kept.get() && env::now() >= margin.resting_until.get();
+        if lacking > 0
+            && may_ask
+            && !is_stalled(&self.cluster.view())
+            && !matches!(env::timeout(WAIT_MAX, self.wait_for_space(lacking)).await, Ok(Ok(_)))
         {
-            return false;
-        }
-        let Ok(Ok(found)) = env::timeout(WAIT_MAX, self.wait_for_space(blocks - had)).await else {
             margin.resting_until.set(env::now() + REST);
-            return false;
-        };
-        found.transfer(found.blocks(), space);
-        true
+        }
     }
 }

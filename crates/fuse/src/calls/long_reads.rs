@@ -36,10 +36,17 @@ pub(super) struct LongReads {
 struct Call {
     /// The descriptor and the offset of its next piece.
     next: (u64, u64),
-    /// How many it has had, unless it is sure to be one call.
-    pieces_in_doubt: Option<u32>,
+    run: Run,
     lock: ReadLock,
     serial: u64,
+}
+
+/// The requests of one thread that have followed each other through a file.
+#[derive(Clone, Copy)]
+struct Run {
+    pieces: u32,
+    /// Whether the last of them surely was not the end of its call.
+    is_sure: bool,
 }
 
 impl LongReads {
@@ -53,12 +60,12 @@ impl LongReads {
         self.calls.borrow().values().any(|call| call.next.0 == handle)
     }
 
-    fn keep(&self, thread: u32, next: (u64, u64), pieces_in_doubt: Option<u32>, lock: ReadLock) {
+    fn keep(&self, thread: u32, next: (u64, u64), run: Run, lock: ReadLock) {
         reached("a long read kept its lock");
         let (serial, calls) = (self.serials.replace(self.serials.get() + 1), self.calls.clone());
-        calls.borrow_mut().insert(thread, Call { next, pieces_in_doubt, lock, serial });
+        calls.borrow_mut().insert(thread, Call { next, run, lock, serial });
         spawn(async move {
-            sleep(if pieces_in_doubt.is_some() { GAP_IN_DOUBT_MAX } else { GAP_MAX }).await;
+            sleep(if run.is_sure { GAP_MAX } else { GAP_IN_DOUBT_MAX }).await;
             let mut calls = calls.borrow_mut();
             if calls.get(&thread).is_some_and(|call| call.serial == serial) {
                 calls.remove(&thread);
@@ -88,22 +95,21 @@ impl Adapter {
         let size = u64::from(size);
         let (is_full, is_whole_pages) =
             (size >= self.piece_bytes_min(), Some(size) == self.bytes_of_all_pages());
-        // Only a call's first piece can begin within a page.
-        let is_first = is_full && !is_whole_pages && size != READ_BYTES_MAX as u64;
-        let earlier = self.long_reads.calls.borrow_mut().remove(&thread);
-        let earlier = earlier.filter(|call| call.next == (handle, offset) && !is_first);
-        let pieces_in_doubt = earlier.as_ref().map_or(Some(0), |call| call.pieces_in_doubt);
-        let pieces_in_doubt =
-            pieces_in_doubt.filter(|_| is_whole_pages && size != READ_BYTES_MAX as u64).map(|it| it + 1);
+        let earlier =
+            self.long_reads.calls.borrow_mut().remove(&thread).filter(|call| call.next == (handle, offset));
+        // One that ends within a page is a call's first piece, or else may be its last.
+        let is_sure = size == READ_BYTES_MAX as u64
+            || earlier.as_ref().map_or(!is_whole_pages, |call| call.run.is_sure && is_whole_pages);
+        let run = Run { pieces: earlier.as_ref().map_or(0, |call| call.run.pieces) + 1, is_sure };
 
         // The write-backs of a mapped file's pages need the lock, and the next piece may wait for those.
-        let may_go_on = is_full && pieces_in_doubt != Some(PIECES_IN_DOUBT_MAX) && !open.file().is_mapped();
+        let may_go_on = is_full && (is_sure || run.pieces < PIECES_IN_DOUBT_MAX) && !open.file().is_mapped();
         let read = self.fs.read_on(&open.handle, offset, size as usize, earlier.map(|it| it.lock), may_go_on);
         let (data, lock) = read.await.map_err(errno)?;
         if let Some(lock) = lock {
             // Another thread would answer the last piece, and leave the lock where it is.
             open.offer.take();
-            self.long_reads.keep(thread, (handle, offset + bytes_in(&data)), pieces_in_doubt, lock);
+            self.long_reads.keep(thread, (handle, offset + bytes_in(&data)), run, lock);
         }
         Ok(data)
     }
