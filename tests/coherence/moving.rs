@@ -872,6 +872,7 @@ fn a_second_try_waits_for_the_turn_through_an_outage_of_the_disk() {
     let farm = Farm::new(2);
     farm.shell("cd 0; mkdir -p old/{first,second} new");
     let (node, dir) = (farm.node(1), enter(&farm, "old/first"));
+    let crossed = File::open(farm.path(0, "old/second")).unwrap();
     node.set_failpoints("fuse.follow.begin hold\nfuse.turn.second_try sleep:1");
     let outcome = thread::scope(|scope| {
         scope.spawn(|| rename(&farm, "old/first", "new/first"));
@@ -890,7 +891,7 @@ fn a_second_try_waits_for_the_turn_through_an_outage_of_the_disk() {
     assert_eq!(outcome, Ok(()));
     // A rename does not wait for a node that is suspected, as a starved one can be just after an outage.
     wait_until("it to follow", || path_of(&dir) == node.path("new/first"));
-    drop(dir);
+    drop((dir, crossed));
     farm.finish();
 }
 
@@ -923,7 +924,7 @@ fn a_second_try_keeps_the_turn_while_a_slow_call_has_locked_its_directory() {
     let farm = Farm::new(2);
     farm.shell("cd 0; mkdir -p old/{first,second,third} new");
     let (node, dirs) = (farm.node(1), ["old/first", "old/third"].map(|path| enter(&farm, path)));
-    let new = enter(&farm, "new");
+    let (new, crossed) = (enter(&farm, "new"), File::open(farm.path(0, "old/second")).unwrap());
     node.set_failpoints("fuse.rename.begin hold\nfuse.turn.second_try hold");
     let outcome = thread::scope(|scope| {
         let (node, (tell, told)) = (&node, mpsc::channel());
@@ -950,7 +951,7 @@ fn a_second_try_keeps_the_turn_while_a_slow_call_has_locked_its_directory() {
         second.join().unwrap()
     });
     assert_eq!((outcome, path_of(&dirs[1])), (Ok(()), node.path("new/third")));
-    drop((dirs, new));
+    drop((dirs, new, crossed));
     farm.finish();
 }
 
