@@ -11,7 +11,7 @@ use allmend_journal::{Cover, Promise};
 use bytes::Bytes;
 
 use super::write_back::Order;
-use super::{BLOCK, Moving, blocks_of, joined};
+use super::{BLOCK, blocks_of, joined};
 use crate::durability::Withheld;
 use crate::inode::tree::Tree;
 use crate::inode::txn::Edit;
@@ -25,7 +25,7 @@ use crate::{Caller, Error, Fs, Growth, Handle, Result, Root, WriteAt, interrupt}
 const FILE_BLOCKS_MAX: u64 = 1024;
 /// Or this much in all. That lets a stream's commands drain, which costs it the time of one.
 const STREAM_BLOCKS_MAX: u64 = 8 * 1024;
-/// A writer also does so once all files together have buffered this much.
+/// A writer also does so once all files together have this much that has not landed.
 const NODE_BLOCKS_MAX: u64 = 16 * 1024;
 
 /// How many one-block mappings it takes, at the least, to split a leaf that has just been split.
@@ -122,7 +122,7 @@ impl Fs {
                 locked.buffer.borrow().as_ref().map_or((0, 0), |it| (it.blocks, it.sent_blocks));
             if blocks - sent >= FILE_BLOCKS_MAX
                 || blocks >= STREAM_BLOCKS_MAX
-                || self.buffered.blocks.get() >= NODE_BLOCKS_MAX
+                || self.buffered.unlanded_blocks() >= NODE_BLOCKS_MAX
             {
                 Box::pin(self.write_back(&locked)).await?;
             }
@@ -288,14 +288,9 @@ impl Fs {
         };
         let mut cover = Cover::Needless;
         let mut own_blocks = new_blocks + moved_blocks + tree_blocks;
-        let moving = match self.plan_move(locked, &tree, offset..end).await? {
-            (moving, blocks @ 1..) if space.wish_for(own_blocks + kept_blocks + blocks)? => {
-                own_blocks += blocks;
-                self.buffered.ration.spend(&moving);
-                moving
-            }
-            _ => Moving::default(),
-        };
+        let (moving, blocks_to_move) =
+            self.plan_move(locked, &tree, offset..end, space, (new_blocks, own_blocks + kept_blocks)).await?;
+        own_blocks += blocks_to_move;
         let moves = !moving.is_empty();
         let in_place = async || {
             allmend_env::reached("a thin disk had no room to move an overwrite");
