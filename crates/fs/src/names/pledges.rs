@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use allmend_env::{Task, is_skipped, reached, spawn, timeout};
+use allmend_env::{Instant, Task, is_skipped, now, reached, spawn, timeout};
 use allmend_format::{FileId, NodeId};
 use allmend_locks::{Guard, Mode};
 use futures::FutureExt;
@@ -39,6 +39,9 @@ const GATHERING_MAX: Duration = Duration::from_millis(250);
 /// How long a node keeps the turn from the others while it waits for its pledges, at first. That doubles with each try.
 const PLEDGES_PATIENCE: Duration = Duration::from_secs(1);
 
+/// For so long after a node has queued for the turn, its further callers may use that place. A second try needs its first's.
+const PLACE_KEPT_FOR: Duration = Duration::from_millis(500);
+
 /// What a node says when it is asked for a pledge.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Word {
@@ -57,6 +60,8 @@ pub(super) struct Pledges {
     forwarded: RefCell<BTreeMap<u64, Weak<Followers>>>,
     /// The end of each that this node has given.
     given: RefCell<Vec<Shared<Task<()>>>>,
+    /// When this node took its place in the queue for the turn.
+    queued_at: Cell<Instant>,
     /// Each [`Turn`] has a share.
     turns: Rc<()>,
 }
@@ -98,7 +103,7 @@ impl Fs {
         let (pledges, mut patience) = (&self.directories.pledges, PLEDGES_PATIENCE);
         let outlast_pledges = || join_all(pledges.given.borrow().clone());
         loop {
-            let guard = self.take_lock(Lock::Moving.key(), Mode::Exclusive).await?;
+            let guard = self.queue_for_turn().await?;
             let turn = Turn { _guard: guard, _share: pledges.turns.clone() };
             if timeout(patience, outlast_pledges()).await.is_ok() {
                 return Ok(turn);
@@ -109,6 +114,23 @@ impl Fs {
             outlasting.await;
             patience = patience.saturating_mul(2);
         }
+    }
+
+    /// The lock's queue is one of nodes. Most who wait lose their names and leave, but if newcomers could use their places, the
+    /// queue would stay as long as the cluster is large.
+    async fn queue_for_turn(&self) -> Result<Guard> {
+        let (key, queued_at) = (Lock::Moving.key(), &self.directories.pledges.queued_at);
+        if !self.locks.is_asked_for(key) {
+            queued_at.set(now());
+        }
+        let is_newcomer = queued_at.get().elapsed() > PLACE_KEPT_FOR;
+        let guard = self.take_lock(key, Mode::Exclusive).await?;
+        queued_at.set(now());
+        if !(is_newcomer && guard.is_wanted()) {
+            return Ok(guard);
+        }
+        drop(guard);
+        self.take_lock(key, Mode::Exclusive).await
     }
 
     /// Has every node that may show the path of `file` pledge to follow its rename. False if one does not. That rename must have been

@@ -52,6 +52,7 @@ mod thin_and_full;
 mod thin_storm;
 mod transactions;
 mod trash;
+mod turns;
 mod unanswered;
 mod upgrades;
 mod writing_behind;
