@@ -47,7 +47,7 @@ fn kernel_of(node: &Node) -> Rc<Kernel> {
     kernel
 }
 
-fn on_farm(seed: u64, count: usize, test: impl AsyncFnOnce(&Rig, &[Node])) {
+pub fn on_farm(seed: u64, count: usize, test: impl AsyncFnOnce(&Rig, &[Node])) {
     on_volume_with_slots(seed, 16, 512 * MIB, async |rig| {
         let mut nodes = Vec::new();
         for _ in 0..count {

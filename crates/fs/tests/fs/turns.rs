@@ -5,7 +5,7 @@ use std::time::Duration;
 use allmend_env::{now, sleep, timeout};
 use futures::future::join_all;
 
-use crate::rig::*;
+use crate::after_a_death::on_farm;
 
 const HOLD: Duration = Duration::from_secs(1);
 
