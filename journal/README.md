@@ -232,6 +232,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 [The known issues](../docs/known-issues.md), [the rare bugs](../tests/known-bugs/rare.md) or the entry itself says what is left of each.
 
+- [A successor gave a directory before it was listed there](bugs/a-successor-gave-a-directory-before-it-was-listed.md)
 - [Renames of directories queue for one turn](bugs/renames-of-directories-queue-for-one-turn.md)
 - [Overload outlasts the verdict](bugs/overload-outlasts-the-verdict.md)
 - [What was unreadable was taken for corrupt](bugs/unreadable-was-taken-for-corrupt.md)

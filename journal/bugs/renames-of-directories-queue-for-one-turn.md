@@ -33,20 +33,24 @@ The turn was also held for whatever else a rename waits for. A tester (a model) 
 
 ## Fix
 
-[Pledges](../decisions/renames-go-by-pledges.md). In `torture`, 95% of the moves of directories now take no turn.
+[Pledges](../decisions/renames-go-by-pledges.md). In `torture`, 94% of the moves of directories now take no turn, and four minutes of the hour's command had no hang. The whole hour has not been run.
 
 ## What is left
 
 Two moves between directories, on nodes that each use the other's directory, must take turns whatever is built: each keeps `s_vfs_rename_mutex` until it returns, and the other needs that to follow.
 But all that have been refused a pledge share one queue, related or not. Whoever has the turn keeps it while it waits for cluster locks, and a dead node keeps it until it is recovered.
 
-`torture`'s ring of four directories keeps that queue busy, and [runs of 64 nodes were still abandoned](../decisions/renames-go-by-pledges.md#runs) on hosts that withheld processors.
+`torture`'s ring of four directories keeps that queue busy, and with 64 nodes failing [a wait took 13 s](../decisions/renames-go-by-pledges.md#runs).
+
+In that run one fresh open of 271,008 missed a completed write: "Grown(1) ends before piece 11". Its logs were not kept, and it was not traced. The four wrong errors on dying nodes came in none of five runs, and were not traced either.
+
+Of 8,000 seeds of `--syscalls` from 88000000, one had a rename say `ESTALE` (88003464). A lookup had sent it back for another directory's name, which it took for the source. In 88001679 a name was absent on a node whose `link` of it had been seen elsewhere.
 
 A folder that is moved during a count is still counted inside its rename, which holds up the other moves between directories on that node.
 
 ## Tests
 
-`a_move_waits_for_no_move_of_an_unrelated_directory`, and those in `tests/coherence/pledges.rs`. The last of those is expected to fail.
+`a_move_waits_for_no_move_of_an_unrelated_directory`, and those in `tests/coherence/pledges.rs`. The last of those is expected to fail. The order of the queue has its test in `crates/fs/tests/fs/turns.rs`.
 
 The tests in `tests/rejoining/turns.rs` now have a node refuse its pledge, since their renames would take no turn otherwise. One of them asked for a loser to be given the turn, in case his name came back.
 `nor_does_it_say_estale_…` has replaced it, and makes the name come back.

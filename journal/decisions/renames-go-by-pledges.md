@@ -12,6 +12,7 @@ The turn is there only because two such renames can wait for each other: each ke
 - **A node first has its kernel forget the directory,** if the tree is small and nothing in it is open (`fuse/src/cache/shedding.rs`). If that works, no program is in it, and nobody waits for that node. It takes Linux 6.18.
 - A rename with the turn whose followers take over 0.1 s asks them for pledges, and passes the turn on if all agree.
 - **A second try leaves the queue when a name on its way has gone** (`fuse/src/calls/dentries/losers.rs`). So each rename that is made ends the wait of those that it has overtaken.
+- **Nobody uses a place in the queue that his node took over half a second before he came.** That queue is one of nodes, and a node keeps its place when its callers leave.
 
 The question has to come under the rename's locks. Otherwise a node could enter the directory afterwards, and be waited for without a pledge. So an asker no longer renames a shared directory by an update, which does not lock the parent.
 The mover also asks once before it locks anything, so that a refusal or a slow node keeps no names locked.
@@ -41,8 +42,11 @@ The hour's command for three minutes on 32 cores, once for each step, with the c
 | Pledges, and losers of their own name leave | 2% | 1,408 | 61 | 66 s | 58 |
 | Also forgetting, and asking before the locks | 19% | 1,311 | 72 | 49 s | 19 |
 | Also losers of any name on their way | 54% | 916 | 34 | 43 s | 13 |
+| The same again | 4% | 1,911 | 110 | 40 s | 10 |
+| **Also no newcomer in a loser's place** | 2% | 4,743 | 306 | 13 s | 0 |
 
-**Each was still abandoned,** after a call had waited for 60 s. In the second, half of all who got the turn gave it up after waiting 0.1 s for their own pledges, and went to the back of the queue. That is a second now.
+All but the last were abandoned, after a call had waited for 60 s. The last ran for 233 s, with 185 node failures and 28,400 calls a second. It had [one wrong answer](../bugs/renames-of-directories-queue-for-one-turn.md#what-is-left), about a file's size.
+In the second, half of all who got the turn gave it up after waiting 0.1 s for their own pledges, and went to the back of the queue. That is a second now.
 
 ## Options
 
@@ -56,6 +60,7 @@ The hour's command for three minutes on 32 cores, once for each step, with the c
 
 ## Wrong guesses
 
+- That the queue would shrink as its losers left. Each node always had some newer caller, so a wait stayed a hold for each of 64 nodes. It showed in that the ring's winners had waited for 10 s at most, and the others for 40 s.
 - That a loser's `ENOENT` is right whatever directory his second walk ends in. The simulator showed 2 wrong answers in 8,000 seeds. In one, the name that had gone was only a guess at the source.
 - That the first lookup which ends like the old name is that of the source. It may be a directory on the way.
 

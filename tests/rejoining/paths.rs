@@ -47,6 +47,22 @@ fn a_successor_is_told_of_a_directory_in_which_it_is_not_yet_listed() {
     expect_new_path("fs.presence.before_pin", ["shot", "take"], ("shot", OFlags::PATH));
 }
 
+#[test]
+fn nor_does_the_successor_of_a_dead_node_let_a_job_enter_one_before_it_is_listed() {
+    let rig = Rig::new(&[]);
+    rig.shell("mkdir -p 0/shot/sub");
+    let job = rig.job("pause(); os.chdir('shot/sub'); pause('inside'); say(os.getcwd()[-8:])");
+    rig.replace_node(Fault::Kill, || rig.node(0).set_later_failpoints("fs.presence.before_pin hold"));
+    rig.node(0).wait_for_failpoint("fs.presence.before_pin");
+    job.go("half");
+    job.wait_for_log("at inside");
+    rig.shell("mv 1/shot 1/take");
+    job.go("inside");
+    job.expect(&["take/sub"]);
+    rig.set_failpoints("");
+    rig.finish();
+}
+
 /// A path for each directory on the way would take half a million locks.
 #[test]
 fn a_job_that_works_very_deep_down_costs_a_successor_little() {

@@ -62,6 +62,11 @@ impl Presence {
         }
     }
 
+    /// Whether no mover can miss this node.
+    pub fn is_in_effect(&self) -> bool {
+        self.pin.get().is_some() || self.is_vouched_for.get()
+    }
+
     /// Waits until no mover can miss this node.
     pub async fn take_effect(&self) {
         if let Some(registering) = self.registering.get() {

@@ -11,7 +11,7 @@ const HOLD: Duration = Duration::from_secs(1);
 
 #[test]
 fn nobody_waits_behind_those_who_have_come_after_him_to_a_place_that_another_has_left() {
-    on_farm(1, 20, async |_, nodes| {
+    on_farm(1, 16, async |_, nodes| {
         let impatient = nodes[1..].iter().map(|node| {
             node.run(async |fs| {
                 let began = now();

@@ -219,9 +219,11 @@ impl Adapter {
                 return Ok((found, Choice::default()));
             }
             // It may have moved already, and its mover not know of this node. So it is found again, once that is listed.
-            let is_listed = choice.listening.iter().any(|(dir, _)| *dir == file)
-                || self.cache.file(file).is_some_and(|it| it.presence.get().is_some());
-            if !is_listed && self.fs.may_miss_move(&found.entry) {
+            let may_miss_move = match self.cache.file(file).as_ref().and_then(|it| it.presence.get()) {
+                Some(presence) => presence.as_ref().is_some_and(|it| !it.is_in_effect()),
+                None => self.fs.may_miss_move(&found.entry),
+            };
+            if may_miss_move && !choice.listening.iter().any(|(dir, _)| *dir == file) {
                 reached("a node was listed as present before it gave a directory");
                 choice.listening.push((file, self.fs.hear_of_moves(&found.entry).await));
                 failpoint("fuse.lookup.listed").await;
