@@ -70,7 +70,11 @@ pub(super) struct Pledges {
 pub struct Turn {
     _guard: Guard,
     _share: Rc<()>,
+    at: allmend_env::Instant,
+    what: Cell<&'static str>,
 }
+impl Turn { pub fn age(&self) -> u128 { self.at.elapsed().as_millis() } pub fn note(&self, what: &'static str) { self.what.set(what) } }
+impl Drop for Turn { fn drop(&mut self) { tracing::info!("TRIAL turn-{} {}", self.what.get(), self.at.elapsed().as_millis()); } }
 
 /// The nodes that have pledged to follow one rename of this node's. Their pledges end when this is dropped.
 #[derive(Default)]
@@ -91,7 +95,7 @@ impl Followers {
         self.serial.get().is_some()
     }
 
-    fn may_wait(&self) -> bool {
+    pub fn may_wait(&self) -> bool {
         Rc::strong_count(&self.asking) > 1 || !self.pledged.borrow().is_empty()
     }
 }
@@ -104,12 +108,12 @@ impl Fs {
         let outlast_pledges = || join_all(pledges.given.borrow().clone());
         loop {
             let guard = self.queue_for_turn().await?;
-            let turn = Turn { _guard: guard, _share: pledges.turns.clone() };
+            let turn = Turn { _guard: guard, _share: pledges.turns.clone(), at: allmend_env::now(), what: Cell::new("unused") };
             if timeout(patience, outlast_pledges()).await.is_ok() {
                 return Ok(turn);
             }
             reached("a node passed the turn on, since it had given a pledge");
-            let outlasting = outlast_pledges();
+            turn.note("pledged"); let outlasting = outlast_pledges();
             drop(turn);
             outlasting.await;
             patience = patience.saturating_mul(2);

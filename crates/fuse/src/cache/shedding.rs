@@ -16,11 +16,16 @@ const BYTES_MAX: u64 = 1 << 20;
 impl Cache {
     /// Drops `dir` and all that is below it, if that is small and nothing uses it. This takes none of the kernel's locks.
     pub async fn shed(&self, dir: FileId) {
+        let before = self.small_tree(dir).map(|t| t.len());
+        let had = self.file(dir).is_some();
         if let Some(tree) = self.small_tree(dir)
             && self.kernel.notify(Notification::Prune(tree)).await
         {
             self.hear_background().await;
         }
+        let after = self.small_tree(dir).map(|t| t.len());
+        let kept = self.file(dir).is_some();
+        if had { tracing::info!("TRIAL shed-{} 0", if !kept { "ok".into() } else if before.is_none() { "open".into() } else if before == after { format!("kept") } else { "part".to_string() }); }
     }
 
     /// The inodes at and below `dir`, the deepest first, unless any is open.

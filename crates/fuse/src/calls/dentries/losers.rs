@@ -223,7 +223,7 @@ impl Adapter {
     /// The error for one who is excused. On that the kernel drops the dentries of both `names` (`fuse_rename_common`), so those of
     /// directories are put back.
     pub(super) fn fail_loser(&self, names: [&Name; 2], request: &Request) -> Errno {
-        reached("a rename failed for a name that had been away");
+        tracing::info!("TRIAL excused 0");
         let inodes = names.map(|name| self.cache.inodes.borrow().called(name).cloned());
         for inode in inodes.iter().flatten().filter(|inode| can_move(inode)) {
             inode.file.receipts.add(self.cache.receipts.expect(request.header.thread));

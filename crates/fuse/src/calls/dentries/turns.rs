@@ -327,7 +327,9 @@ impl Adapter {
         {
             failpoint("fuse.turn.second_try").await;
             let patience = if opcode == Getattr { PATIENTLY } else { RELUCTANTLY };
+            let (t, k) = (now(), aim.as_ref().map_or("?", |it| if it.0.1.len() == 1 {"ring"} else {"other"}));
             self.wait_and_reserve(request, aim, way.as_deref(), patience).await;
+ tracing::info!("TRIAL queue-{k}-{} {}", if losers.include(thread) {"lost"} else {"got"}, t.elapsed().as_millis());
         }
         if !is_on_its_way || !losers.may_be_walking(thread) {
             self.turns.sent_back.borrow_mut().remove(&thread);
@@ -405,7 +407,7 @@ impl Adapter {
     }
 
     fn reserve(&self, thread: u32, aim: Option<Aim>, turn: Turn) {
-        reached("the turn was reserved for a second try");
+        turn.note("reserved");
         let (requests, answers) = Default::default();
         let reservation = Rc::new(Reservation {
             thread,
