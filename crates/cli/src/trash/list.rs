@@ -1,5 +1,7 @@
 //! `allmend trash list`.
 
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use allmend_fs::{FileKind, TrashAction, TrashEvent, TrashItem};
@@ -11,7 +13,6 @@ use super::Period;
 use super::job::{Place, below, printable};
 use crate::process::print;
 use crate::size;
-use crate::status::table;
 
 pub fn run(typed: &Path, period: Period, as_json: bool) -> Result<()> {
     let (place, mut items, mut is_whole) = (Place::of(typed)?, Vec::new(), true);
@@ -27,7 +28,7 @@ pub fn run(typed: &Path, period: Period, as_json: bool) -> Result<()> {
         may_exist || !is_whole,
         "it does not exist, and the trash has nothing there that you could read; list a directory above it"
     );
-    items.sort_by_cached_key(|item| (below(Path::new(""), &item.path), item.removed));
+    items.sort_by(|a, b| (path_of(a), a.removed).cmp(&(path_of(b), b.removed)));
 
     let object = |item: &TrashItem| {
         json!({
@@ -43,24 +44,42 @@ pub fn run(typed: &Path, period: Period, as_json: bool) -> Result<()> {
         })
     };
     let row = |item: &TrashItem| {
-        let is_directory = item.kind == FileKind::Directory;
         [
             format_rfc3339_seconds(item.removed).to_string(),
             item.remover.to_string(),
             item.uid.to_string(),
-            if is_directory { "-".to_owned() } else { size::show(item.size) },
-            printable(&below(typed, &item.path)) + if is_directory { "/" } else { "" },
+            if item.kind == FileKind::Directory { "-".to_owned() } else { size::show(item.size) },
         ]
     };
-    match as_json {
-        true => print(format_args!("{:#}", json!(Vec::from_iter(items.iter().map(object))))),
-        false if items.is_empty() => print("The trash has nothing here that you could read."),
-        false => {
-            print(table(["REMOVED", "BY", "OWNER", "SIZE", "PATH"], items.iter().map(row))[1..].join("\n"))
+    // There may be millions, so no line is kept.
+    if items.is_empty() {
+        print(if as_json { "[]" } else { "The trash has nothing here that you could read." })?;
+    } else if as_json {
+        print("[")?;
+        for (item, count) in items.iter().zip(1..) {
+            let text = format!("{:#}", object(item)).replace('\n', "\n  ");
+            print(format_args!("  {text}{}", if count < items.len() { "," } else { "\n]" }))?;
         }
-    }?;
+    } else {
+        let heading = ["REMOVED", "BY", "OWNER", "SIZE"].map(str::to_owned);
+        let widen =
+            |widths: [usize; 4], row: [String; 4]| std::array::from_fn(|it| widths[it].max(row[it].len()));
+        let widths = items.iter().map(row).chain([heading.clone()]).fold([0; 4], widen);
+        let start = |row: [String; 4]| {
+            String::from_iter(row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")))
+        };
+        print(start(heading) + "PATH")?;
+        for item in &items {
+            let slash = if item.kind == FileKind::Directory { "/" } else { "" };
+            print(format_args!("{}{}{slash}", start(row(item)), printable(&below(typed, &item.path))))?;
+        }
+    }
     ensure!(is_whole, "a part of it cannot be read, so there may be more; the node's log says why");
     Ok(())
+}
+
+fn path_of(item: &TrashItem) -> &Path {
+    Path::new(OsStr::from_bytes(&item.path))
 }
 
 fn kind(kind: FileKind) -> &'static str {
