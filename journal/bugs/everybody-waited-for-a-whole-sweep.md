@@ -10,10 +10,13 @@ After two deaths with 57,000 unlinked open files each, a survivor's `rename` wai
 - A sweep gives a file four transactions, and leaves the rest to a task. Rounds of calling in space already knew such tasks, for locks that are away, and refuse nobody while one may still bring space.
 - An ordinary sweep takes 2,048 files, and those that a quota has asked for come first.
 - A call waits for deleted files for as long as they take. A file whose note cannot be filed stops counting as one that is about to be freed.
-- Adopted orphans have room of their own until they have been looked at.
+- Adopted orphans have room of their own until they are gone.
+- A node that leaves goes on freeing for a second, and leaves the rest in its ledger. It used to finish every file, so an upgrade or an unmount during a large deletion lasted as long as that.
 
 **A wrong guess.** The stall was thought to be the 5 s alone, but its script still failed. A removal now waits for the disk, and its own hold on the file passed for a use, which the sweep believed for up to 4 s.
 So a deleted file counts as about to be freed again once the kernel of the node that lists it has forgotten it. After a close on another node it can still count for those 4 s, as the manual says.
+
+**Another.** At first that room ended with the first look. A run with two deaths and 100,000 orphans showed that this only put the stall off, if the orphans are kept for successors: a `rename` then waited for over 33 s.
 
 **The exception.** A call can hold a page that the kernel needs before it gives a file back, and that file may be the one to be freed. So a call still gets `EDQUOT` if nothing was freed for 5 s, the disk was there, and a recall on its own node was stuck for as long.
 

@@ -51,6 +51,9 @@ const SLICE_STEPS: usize = 4;
 /// How many files an ordinary sweep takes, so that one which is hurried soon has its turn.
 const SWEEP_FILES_MAX: usize = 2048;
 
+/// For how long a node that leaves goes on freeing. Its jobs may be waiting for a successor, and the ledger keeps the rest.
+const LAST_SWEEP_MAX: Duration = Duration::from_secs(1);
+
 /// When each orphan in this node's ledger is next looked at, and how long it waited for that.
 pub(crate) struct Orphans {
     queue: RefCell<BTreeMap<(Instant, FileId), Duration>>,
@@ -60,13 +63,15 @@ pub(crate) struct Orphans {
     turn: tokio::sync::Mutex<u64>,
     /// When the next ordinary sweep may begin.
     pause_until: Cell<Instant>,
+    /// When this node leaves off freeing, once it is leaving.
+    ends_at: Cell<Option<Instant>>,
     /// How many orphans the last sweep of everything could not work off.
     left: Cell<usize>,
     /// Those that have nothing to free for as long as they are open. There is no need to fetch their locks to see that.
     nameless: RefCell<FxHashSet<FileId>>,
     /// Those that are kept only because some node may have them open, though none has said so.
     in_doubt: RefCell<FxHashSet<FileId>>,
-    /// Those that have come with a ledger, and have not been looked at. They take none of the room of this node's own calls.
+    /// Those that have come with a ledger. They take none of the room of this node's own calls.
     inherited: RefCell<FxHashSet<FileId>>,
     /// See `overfull`.
     pub(super) crowded_out: RefCell<Vec<FileId>>,
@@ -89,6 +94,7 @@ impl Default for Orphans {
             left,
             nameless,
             in_doubt,
+            ends_at: Cell::default(),
             inherited: RefCell::default(),
             crowded_out: RefCell::default(),
             spared,
@@ -157,6 +163,11 @@ impl Orphans {
 
     pub(super) fn inherited(&self) -> usize {
         self.inherited.borrow().len()
+    }
+
+    /// Whether this node leaves the rest to whoever takes up its ledger.
+    pub(super) fn are_given_up(&self) -> bool {
+        self.ends_at.get().is_some_and(|end| end <= env::now())
     }
 
     pub(super) fn left_by_last_sweep(&self) -> usize {
@@ -329,8 +340,9 @@ impl Allocator {
         self.ledger.borrow().entries().filter_map(with_work).collect()
     }
 
-    /// Frees what can be freed, before an unmount.
+    /// Frees what can soon be freed, before an unmount. Nothing else on this node may still need space.
     pub(crate) async fn sweep_last(&self) {
+        self.orphans.ends_at.set(Some(env::now() + LAST_SWEEP_MAX));
         self.sweep_all(Busy::Skip).await;
     }
 
@@ -385,14 +397,16 @@ impl Allocator {
     /// Does what can be done for an orphan without waiting for its lock.
     async fn look_at(&self, file: FileId) -> Result<Outcome> {
         let outcome = self.work_off(file, async || Ok(self.files()?.try_lock(file))).await?;
-        let may_skip = matches!(outcome, Outcome::Away) && self.orphans.nameless.borrow().contains(&file);
+        let may_skip = matches!(outcome, Outcome::Away)
+            && !self.orphans.are_given_up()
+            && self.orphans.nameless.borrow().contains(&file);
         // A recall would have that node write back its mapped pages, to no purpose.
         Ok(if may_skip && self.seems_open(file).await? { Outcome::InUse } else { outcome })
     }
 
     fn fetch_and_work_off(&self, file: FileId, waited: Duration) {
         // A task that is already out may have looked before the file was listed again, or closed.
-        if self.lock_waits.is_awaited(file, Prize::Orphan) {
+        if self.lock_waits.is_awaited(file, Prize::Orphan) || self.orphans.are_given_up() {
             return self.orphans.schedule(file, (2 * waited).clamp(ROUND, RETRY_MAX));
         }
         let allocator = self.strong();
@@ -410,7 +424,6 @@ impl Allocator {
     /// Has an orphan that is left looked at again, after a longer wait. Says whether it is left.
     fn note_outcome(&self, file: FileId, waited: Duration, outcome: Result<Outcome>) -> bool {
         let is_left = !matches!(outcome, Ok(Outcome::Done));
-        self.orphans.inherited.borrow_mut().remove(&file);
         // Whoever waits for its part of a quota is about to get that.
         if !matches!(outcome, Ok(Outcome::Unfiled | Outcome::Reprieved | Outcome::Away)) {
             match outcome {
@@ -429,6 +442,7 @@ impl Allocator {
         match outcome {
             Ok(Outcome::InUse) => self.orphans.spared.note_open(file),
             Ok(Outcome::Done) => {
+                self.orphans.inherited.borrow_mut().remove(&file);
                 self.orphans.spared.forget(file);
                 self.orphans.unanswered.forget(file);
             }
@@ -445,7 +459,9 @@ impl Allocator {
     async fn work_off(&self, file: FileId, lock: impl AsyncFn() -> Result<Option<Guard>>) -> Result<Outcome> {
         let mut steps = 0..SLICE_STEPS;
         while self.ledger.borrow().lists(file) {
-            if steps.next().is_none() {
+            if self.orphans.are_given_up() {
+                return Ok(Outcome::Away);
+            } else if steps.next().is_none() {
                 return Ok(Outcome::Progress);
             }
             if !self.ledger.borrow().is_overfull() {

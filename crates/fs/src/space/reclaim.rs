@@ -200,7 +200,11 @@ impl Allocator {
             open_orphans = self.sweep_all(Busy::Skip).await.len() as u64;
         }
         // Taken before the quarantine ends, so that what a task has freed is counted if the task is not.
-        let lock_wait_rounds = self.lock_waits.oldest_wait_rounds();
+        let lock_wait_rounds = match self.orphans.are_given_up() {
+            // Whoever takes up its ledger may find space there.
+            true => Some(u32::MAX),
+            false => self.lock_waits.oldest_wait_rounds(),
+        };
         if !self.is_trading() {
             return Err(Error::Stopped);
         }

@@ -6,10 +6,11 @@ use allmend_env::sim::{self, Fault};
 use allmend_env::{now, sleep, timeout};
 use allmend_format::ledger::{Entry, PAGE_CELLS};
 use allmend_format::{Block, BlockKind, Slot, Superblock};
-use allmend_fs::{Fs, Rename, WriteAt};
+use allmend_fs::{Config, Fs, Rename, WriteAt};
 
 use crate::quotas::{bytes, limited};
 use crate::rig::*;
+use crate::successors::rejoining;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -112,6 +113,23 @@ fn a_writer_on_a_full_volume_goes_on_once_its_part_of_a_large_file_is_free() {
 }
 
 #[test]
+fn a_node_leaves_without_waiting_for_a_large_file_and_a_writer_still_gets_its_space() {
+    on_volume(256 * MIB, async |rig| {
+        let (remover, writer) = (rig.mount().await, rig.mount().await);
+        remover.run(scatter).await;
+        assert!(writer.run(async |fs| put(fs, fs.root(), "rest", &vec![1; 256 << 20]).await).await.is_err());
+        slow_sweeps(SECOND / 5);
+        remover.run(async |fs| fs.unlink(fs.root(), b"large").await.unwrap()).await;
+        sleep(2 * SECOND).await;
+        let write = writer.run(async |fs| put(fs, fs.root(), "next", &noise(1, 50 * MIB)).await);
+        let began = now();
+        rig.unmount(&remover).await;
+        assert!(began.elapsed() < 4 * SECOND, "{:?}", began.elapsed());
+        write.await.unwrap();
+    });
+}
+
+#[test]
 fn a_save_does_not_wait_for_the_orphans_of_dead_nodes() {
     on_volume(256 * MIB, async |rig| {
         let survivor = rig.mount().await;
@@ -129,6 +147,32 @@ fn a_save_does_not_wait_for_the_orphans_of_dead_nodes() {
                 fs.rename(dir, b"part", dir, b"scene", Rename::Replace).await.unwrap();
                 assert!(began.elapsed() < 2 * SECOND, "{:?}", began.elapsed());
                 sleep(SECOND / 10).await;
+            }
+        });
+        save.await;
+    });
+}
+
+/// They stay for a minute, and are more than the survivor's cache holds.
+#[test]
+fn nor_for_those_that_are_kept_for_their_successors() {
+    on_volume(256 * MIB, async |rig| {
+        let survivor = rig.mount_with(Config { cache_bytes: 1 << 20, ..Config::default() }).await;
+        let dir = survivor.run(async |fs| mkdir(fs, fs.root(), "own").await).await;
+        let doomed = [rig.mount_with(rejoining(false)).await, rig.mount_with(rejoining(false)).await];
+        for node in &doomed {
+            leave_open(node, 2800).await;
+        }
+        rig.disk.set_faults(allmend_disk::Faults { latency_us: 10_000, ..rig.disk.faults() });
+        doomed.iter().for_each(|node| rig.kill(node));
+        let save = survivor.run(async move |fs| {
+            sleep(6 * SECOND).await;
+            for _ in 0..100 {
+                let began = now();
+                put(fs, dir, "part", b"scene").await.unwrap();
+                fs.rename(dir, b"part", dir, b"scene", Rename::Replace).await.unwrap();
+                assert!(began.elapsed() < SECOND, "{:?}", began.elapsed());
+                sleep(SECOND / 5).await;
             }
         });
         save.await;
