@@ -15,6 +15,7 @@ mod moves;
 mod open_files;
 mod owner;
 mod passing;
+mod pledges;
 mod prefetch;
 mod relink;
 mod remove;
@@ -25,22 +26,24 @@ mod shown;
 mod unnamed;
 mod upgrades;
 
+use allmend_env::{Task, spawn};
 use allmend_format::FileId;
 use allmend_locks::Guard;
 use futures::future::LocalBoxFuture;
 pub(crate) use owner::CallId;
 
-use crate::inode::{Exclusive, Inode, Namespace};
+use crate::inode::{Exclusive, Inode, Namespace, Shared};
 use crate::{Fs, Result};
 
 pub(crate) use self::relink::Terms;
 pub(crate) use self::remove::Keeping;
 pub(crate) use entries::check_name;
 pub use make::{CREATE_TRIES_MAX, LINKS_MAX};
-pub use moves::{Place, Turn};
+pub use moves::Place;
 pub use open_files::FileRename;
 pub use owner::Bookmark;
 pub use owner::NewName;
+pub use pledges::{Followers, Turn};
 
 /// What a node knows of directories, besides the inodes whose locks it has.
 #[derive(Default)]
@@ -58,6 +61,7 @@ pub(crate) struct Directories {
     pub hushes: owner::Hushes,
     pub shown: shown::Shown,
     moves: moves::Moves,
+    pledges: pledges::Pledges,
     upgrades: upgrades::Upgrades,
     journals: passing::Journals,
     walks: prefetch::Walks,
@@ -79,6 +83,14 @@ impl Namespace for Fs {
 
     fn spread_size_of<'a>(&'a self, file: &'a Inode) -> LocalBoxFuture<'a, Result<()>> {
         Box::pin(self.spread_size(file))
+    }
+
+    fn write_back_for_reader(&self, locked: Shared) -> Task<Shared> {
+        let fs = self.strong();
+        spawn(async move {
+            fs.write_back_beside_readers(&locked.inode).await;
+            locked
+        })
     }
 
     fn note_read(&self, dir: FileId, name: &[u8]) {

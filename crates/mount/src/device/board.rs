@@ -48,6 +48,8 @@ const LISTS: usize = 6;
 pub struct Notices {
     pub loans: crate::callers::priority::Loans,
     lease_end_nanos: AtomicU64,
+    last_lease_end_nanos: AtomicU64,
+    renewals: AtomicU64,
     has_many_pages: AtomicBool,
     last_request: AtomicU64,
     callers_kept_until_nanos: AtomicU64,
@@ -83,7 +85,15 @@ impl Board {
     /// Says when the lease ends, and whether other nodes would then wait to hear that the pages are gone.
     pub fn set_lease(&self, end: Instant, has_many_pages: bool) {
         self.notices.has_many_pages.store(has_many_pages, SeqCst);
+        if end != Instant::ZERO {
+            self.notices.last_lease_end_nanos.store(end.as_nanos(), SeqCst);
+        }
         self.notices.lease_end_nanos.store(end.as_nanos(), SeqCst);
+    }
+
+    /// Says that another heartbeat has succeeded.
+    pub fn note_renewal(&self) {
+        self.notices.renewals.fetch_add(1, SeqCst);
     }
 
     /// Notes the number of a request that the node has read.
@@ -136,9 +146,18 @@ impl Notices {
         Instant::from_nanos(self.lease_end_nanos.load(SeqCst))
     }
 
+    /// The same, but that it stays when the node stops or ends.
+    pub fn last_lease_end(&self) -> Instant {
+        Instant::from_nanos(self.last_lease_end_nanos.load(SeqCst))
+    }
+
     /// For the watchdog of a node that has ended.
     pub fn end_lease(&self) {
         self.lease_end_nanos.store(0, SeqCst);
+    }
+
+    pub fn renewals(&self) -> u64 {
+        self.renewals.load(SeqCst)
     }
 
     pub fn last_request(&self) -> u64 {
