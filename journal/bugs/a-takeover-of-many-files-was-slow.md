@@ -19,9 +19,14 @@ A lock from `SEEK_END` was counted from the size that hides the end, so two node
 Now [no end is hidden between two nodes](a-false-end-between-two-nodes.md), which ends both. A successor learns all the kernel's sizes in the pass that reviews their owners, and lowers only those of files that have shrunk.
 The test is `a_lock_from_the_end_that_waits_for_a_successor_is_in_its_place`.
 
+## A second pass over all files
+
+A successor knew no least size for any inode, so it sent a notification for each open file. It looked at each file again for that, and with more files than its cache holds, it fetched each again.
+Now it goes by the size that its review has seen, unless a thread may yet lower that. It checks size and owner right after it has opened the file. With 100,000 files a kill cost 19 s before, in a release build, and 7 s after, in a development build. Each is one run on three shared cores.
+
 ## What is left
 
-Every file is still opened again before any call is answered. With 100,000, a bystander waited 33 s, in a development build on an overloaded machine. Without the hidden ends it was 23 s after an upgrade and 29 s after a kill, likewise. No release build was timed.
+Every file is still opened again before any call is answered, which takes a lock and a read of the disk.
 
 A mount that has ended, and an inode that a successor has disowned, still get the size of 4 EiB. Every call that asks the node fails there, but `statx` with `AT_STATX_DONT_SYNC` and `FIONREAD` do not ask.
 That is not Linux's alone. [To keep the gate shut for good](../decisions/read-gate.md#on-a-dead-mount) would end it, and was built once. Every read of an open file would then say `EPERM`, also after a clean leave, where `ENOTCONN` is promised.

@@ -22,4 +22,9 @@ So a deleted file counts as about to be freed again once the kernel of the node 
 
 **Left as it was.** A round still looks at every orphan of a node, so on a full volume a writer waits for many small ones. A call that makes the trash give way waits until the expired files are wholly freed, since more would otherwise go for the same want.
 
+**At size.** Six nodes on three cores, a volume 95% full and a disk of 1 ms, one run of a development build. One node removed a terabyte that had been set aside, and a file with the checksums of 200 GB, as two others died with 50,000 unlinked open files each.
+On the four survivors no save or write waited over 0.54 s, and none failed. The space came back only after 75 s, since all was kept for successors for a minute. 64 nodes were not tried.
+
+**A lead that did not show.** A leader whose users have all the open orphans that they may was thought unable to adopt anything. In the simulator its rounds end, since an empty pool leaves room for one batch.
+
 **Tests.** Those of `sweeping`. In the simulator, with slowed sweeps, the writer had waited 24 s and the `rename` 17.5 s.

@@ -20,6 +20,8 @@ Three leads were mended along with these, and have no test of their own:
 - Each filing looked at every tree in its bin. With more than 16 that is done once a second.
 - A ledger was read a page at a time, so one large removal slowed each later mount of that slot.
 
+A scrub of 90,000 directories in 10,000 levels took 59 MiB. A `trash list` of 573,000 files took 19 s, the node 669 MiB with its cache, and a bystander waited 0.08 s. `find` in a tree 8,000 deep took 1.6 s, and twice as deep takes about twice as long.
+
 **A wrong guess.** The test of `fallocate` first passed without the fix. On a disk with no latency, the pool's tending has no time to give the blocks back.
 
 ## Cost
@@ -32,6 +34,7 @@ Three leads were mended along with these, and have no test of their own:
 ## What is left
 
 Before Linux 6.18 the kernel cannot be asked to drop inodes, so each change of a file still looks at all that it has.
+The command `trash list` sorts, so it holds each path once. It used to hold it five times.
 The first rename out of a very deep directory after a takeover reads each directory above it, one after another.
 
 ## Tests
