@@ -33,7 +33,7 @@ An endless loop holds up its node's files for 20 s, not 3.
 ## What is left
 
 Only a guardian of this release asks, and only such a watchdog answers. Work of over 20 s, or a long wait in the kernel, still gets a node fenced. Without `retained-locks`, an idle node that rejoins is fenced early before it is asked.
-The tests' guard on a turn is still 500 ms.
+The tests' guard on a turn is still 500 ms. With 250 ms, 92 tests with mounts passed once on busy cores. The other 1,100 were not tried.
 
 ## Tests
 
