@@ -1,5 +1,6 @@
 //! Reading a file's data, and holding it against its checksums. Nothing can mend what this finds.
 
+use std::fmt;
 use std::ops::{Range, RangeInclusive};
 
 use allmend_format::item::{CONTENT, Mapping};
@@ -29,6 +30,8 @@ pub(crate) enum Reader {
     Fsck,
     /// It ends a part at the first sectors that cannot be read, since each such place takes seconds.
     Scrub,
+    /// A scrub that holds the file, so that jobs wait for it.
+    Holder,
 }
 
 /// What the reading of a part of a file's data has shown.
@@ -36,6 +39,10 @@ pub(crate) enum Reader {
 pub struct Data {
     /// What is wrong with it.
     pub findings: Findings,
+    /// The stretches of the file's blocks that those are about, in order. One read has covered each.
+    pub failed: Vec<Range<u64>>,
+    /// Whether the tree was flawed, so that blocks may have been left out.
+    pub has_met_flaw: bool,
     /// Stretches of the file's blocks in which some have no checksum.
     pub unsummed: Vec<Range<u64>>,
     /// The block of the file at which to go on, if there is more.
@@ -73,12 +80,24 @@ pub(crate) async fn check_part(
     blocks: u64,
     reader: Reader,
 ) -> Result<Data> {
-    if Layout::of(inode.inode()) != Layout::Mappings {
-        return Ok(Data::default());
-    }
-    let mut part =
-        Part { superblock: &volume.superblock, since, from, room: blocks, found: vec![], next: None };
-    tree::walk(volume, inode, &mut part).await?;
+    let part = Part::find(volume, inode, since, from..u64::MAX, blocks).await?;
+    read_part(volume, inode, part, reader).await
+}
+
+/// Reads the written blocks of a file that lie in `stretches`, which are in order.
+pub(crate) async fn check_stretches(
+    volume: &Volume,
+    inode: &Block,
+    stretches: &[Range<u64>],
+) -> Result<Data> {
+    let Some((first, last)) = stretches.first().zip(stretches.last()) else { return Ok(Data::default()) };
+    let mut part = Part::find(volume, inode, Epoch::default(), first.start..last.end, u64::MAX).await?;
+    let within = |piece: Mapping| stretches.iter().filter_map(move |it| piece.clip(it.start, it.end));
+    part.found = part.found.into_iter().flat_map(within).collect();
+    read_part(volume, inode, part, Reader::Holder).await
+}
+
+async fn read_part(volume: &Volume, inode: &Block, part: Part<'_>, reader: Reader) -> Result<Data> {
     let mut expected = Expected(part.found.iter().map(|it| Sums::unknown(it.index..it.end())).collect());
     tree::walk(volume, inode, &mut expected).await?;
 
@@ -100,8 +119,9 @@ pub(crate) async fn check_part(
     };
     let in_flight = if reader == Reader::Scrub { SCRUB_READS_IN_FLIGHT } else { PART_READS_IN_FLIGHT };
     let mut reads = stream::iter(part.found.iter().zip(&expected.0)).map(read).buffered(in_flight);
-    let (mut data, mut count) = (Data::default(), 0);
+    let (mut data, mut count) = (Data { has_met_flaw: part.has_met_flaw, ..Data::default() }, 0);
     while let Some((findings, is_readable)) = reads.try_next().await? {
+        data.failed.extend((!findings.is_empty()).then(|| expected.0[count].blocks()));
         data.findings.absorb(findings);
         count += 1;
         if !is_readable && reader == Reader::Scrub {
@@ -127,13 +147,37 @@ struct Part<'a> {
     superblock: &'a Superblock,
     since: Epoch,
     from: u64,
+    until: u64,
     /// How many more blocks to take.
     room: u64,
     found: Vec<Mapping>,
     next: Option<u64>,
+    has_met_flaw: bool,
+}
+
+impl<'a> Part<'a> {
+    async fn find(
+        volume: &'a Volume,
+        inode: &Block,
+        since: Epoch,
+        blocks: Range<u64>,
+        room: u64,
+    ) -> Result<Self> {
+        let (superblock, from, until) = (&volume.superblock, blocks.start, blocks.end);
+        let mut part =
+            Self { superblock, since, from, until, room, found: vec![], next: None, has_met_flaw: false };
+        if Layout::of(inode.inode()) == Layout::Mappings {
+            tree::walk(volume, inode, &mut part).await?;
+        }
+        Ok(part)
+    }
 }
 
 impl Visitor for Part<'_> {
+    fn flaw(&mut self, _: Problem, _: fmt::Arguments<'_>) {
+        self.has_met_flaw = true;
+    }
+
     fn wants(&self, keys: &RangeInclusive<u64>) -> bool {
         self.next.is_none() && *keys.end() >= self.from && CONTENT.contains(keys.start())
     }
@@ -144,7 +188,7 @@ impl Visitor for Part<'_> {
             && mapping.born >= self.since
         {
             let start = mapping.index.max(self.from);
-            let end = mapping.end().min(start + self.room);
+            let end = mapping.end().min(start.saturating_add(self.room)).min(self.until.max(start));
             for extent in mapping.clip(start, end).into_iter().flat_map(|it| pieces(it.extent)) {
                 let index = mapping.index + (extent.start.0 - mapping.extent.start.0);
                 self.found.push(Mapping { index, extent, ..mapping });

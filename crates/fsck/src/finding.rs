@@ -226,7 +226,8 @@ impl Findings {
         *count <= DESCRIBED_MAX || may_cost_data(problem, subject)
     }
 
-    pub(crate) fn absorb(&mut self, mut other: Self) {
+    /// Adds what `other` has.
+    pub fn absorb(&mut self, mut other: Self) {
         for finding in other.described {
             other.counts.entry(finding.problem).and_modify(|count| *count -= 1);
             if self.count(finding.problem, finding.subject) {

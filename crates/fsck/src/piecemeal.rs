@@ -3,6 +3,8 @@
 //! They only read, past every cache, and take no lock. So what they find is damage only if its file or group was at
 //! rest meanwhile, which the caller must see to.
 
+use std::ops::Range;
+
 use allmend_cluster::RemappedDisk;
 use allmend_format::group::BITMAP_BLOCKS;
 use allmend_format::snapshot::Epoch;
@@ -128,7 +130,14 @@ impl Checker {
         data::check_part(&self.0, inode, Epoch::default(), from, blocks, data::Reader::Scrub).await
     }
 
-    /// The same for a `copy` that a snapshot has, and the blocks written `since` that epoch. The first part checks its tree too.
+    /// Reads again the `stretches` of a file that have [failed](Data::failed), wherever they lie now.
+    #[allmend_env::boxed]
+    pub async fn stretches(&self, inode: &Block, stretches: &[Range<u64>]) -> Result<Data> {
+        data::check_stretches(&self.0, inode, stretches).await
+    }
+
+    /// As [`Self::data`], for a `copy` that a snapshot has, and the blocks written `since` that epoch.
+    /// The first part checks its tree too.
     #[allmend_env::boxed]
     pub async fn copy(&self, copy: &Block, since: Epoch, from: u64, blocks: u64) -> Result<Data> {
         let mut data = data::check_part(&self.0, copy, since, from, blocks, data::Reader::Scrub).await?;

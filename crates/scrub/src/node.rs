@@ -1,8 +1,8 @@
 //! Taking one step of a scrub, on a node.
 //!
 //! A file is locked only for as long as it takes to bring its blocks home. It is then read with no lock, so no job
-//! waits for a scrub's reads. If that finds anything, the file may merely have changed. So it is read again while it is
-//! held still, and only what is found then counts.
+//! waits for a scrub's reads. If that finds anything, the file may merely have changed. So what has failed is read again
+//! while the file is held still, and only what is found then counts.
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
@@ -27,6 +27,9 @@ const ENTRIES_AT_ONCE: usize = 8;
 /// How much of a file's data is read with its entry, and how much in each step after that.
 const FIRST_BLOCKS: u64 = 64;
 const FURTHER_BLOCKS: u64 = 2048;
+
+/// How many stretches of data that have failed are read again while a file is held once.
+const HELD_STRETCHES: usize = 32;
 
 /// How many groups a step checks.
 const GROUPS_MAX: u32 = 8;
@@ -97,7 +100,10 @@ struct Scrub<'a> {
 /// What one reading of a file has shown.
 #[derive(Default)]
 struct Reading {
-    findings: Vec<Findings>,
+    of_metadata: Findings,
+    of_data: Findings,
+    failed: Vec<Range<u64>>,
+    has_met_flaw: bool,
     marked_free: Option<Extent>,
     unsummed: Vec<Range<u64>>,
     blocks_unsummed: u64,
@@ -106,7 +112,7 @@ struct Reading {
 
 impl Reading {
     fn is_clean(&self) -> bool {
-        self.findings.iter().all(Findings::is_empty)
+        self.of_data.is_empty() && self.of_metadata.is_empty()
     }
 }
 
@@ -245,7 +251,7 @@ impl Scrub<'_> {
             let metadata = self.checker().metadata(inode).await?;
             self.blocks_read.update(|count| count + metadata.blocks_read);
             let mut reading = self.read_data(inode, 0, blocks).await?;
-            reading.findings.push(metadata.findings);
+            reading.of_metadata = metadata.findings;
             reading.marked_free = self.checker().first_marked_free(&metadata.extents).await?;
             Ok(reading)
         };
@@ -272,11 +278,33 @@ impl Scrub<'_> {
                 at_rest => at_rest?.inode(),
             },
         };
-        let read = async |inode: &Block| self.read_data(inode, from, FURTHER_BLOCKS).await;
-        match self.read_surely(inode, read).await? {
-            Some((_, reading)) => self.conclude(file, &reading).await,
+        match self.read_further(&inode, from).await? {
+            Some(reading) => self.conclude(file, &reading).await,
             None => self.vanished(file).await,
         }
+    }
+
+    /// Reads a step's worth of a file that was `inode` a moment ago. `None` if it has been deleted.
+    async fn read_further(&self, inode: &Block, from: u64) -> Result<Option<Reading>> {
+        let file = inode.owner().as_file();
+        failpoint("scrub.before_unlocked_read").await;
+        let mut reading = match self.read_data(inode, from, FURTHER_BLOCKS).await {
+            Ok(reading) if !reading.has_met_flaw => reading,
+            // Any block may be in doubt, so this step is a short one.
+            Ok(_) | Err(allmend_fsck::Error::Unsteady(_)) => {
+                let read = async |inode: &Block| self.read_data(inode, from, FIRST_BLOCKS).await;
+                return Ok(self.read_again(file, read).await?.map(|(_, reading)| reading));
+            }
+            Err(error) => return Err(failure(error)),
+        };
+        reading.of_data = Findings::default();
+        for stretches in reading.failed.chunks(HELD_STRETCHES) {
+            let read = async |inode: &Block| self.checker().stretches(inode, stretches).await;
+            let Some((_, data)) = self.read_again(file, read).await? else { return Ok(None) };
+            self.blocks_read.update(|count| count + data.blocks_read);
+            reading.of_data.absorb(data.findings);
+        }
+        Ok(Some(reading))
     }
 
     /// The verdict on a file whose check was under way, and that the node can no longer find. As a rule it has been deleted.
@@ -366,7 +394,10 @@ impl Scrub<'_> {
         let data = self.checker().data(inode, from, blocks).await?;
         self.blocks_read.update(|count| count + data.blocks_read);
         Ok(Reading {
-            findings: vec![data.findings],
+            of_metadata: Findings::default(),
+            of_data: data.findings,
+            failed: data.failed,
+            has_met_flaw: data.has_met_flaw,
             marked_free: None,
             unsummed: data.unsummed,
             blocks_unsummed: data.blocks_unsummed,
@@ -387,12 +418,21 @@ impl Scrub<'_> {
             Ok(_) | Err(allmend_fsck::Error::Unsteady(_)) => {}
             Err(error) => return Err(failure(error)),
         }
+        self.read_again(inode.owner().as_file(), read).await
+    }
+
+    /// The second look at what may only have changed.
+    async fn read_again<T>(
+        &self,
+        file: FileId,
+        read: impl AsyncFn(&Block) -> allmend_fsck::Result<T>,
+    ) -> Result<Option<(Block, T)>> {
         let again = async |inode: &Block| {
             allmend_env::reached("a scrub read a file again");
             failpoint("scrub.before_locked_read").await;
             read(inode).await
         };
-        self.read_at_rest(inode.owner().as_file(), again).await
+        self.read_at_rest(file, again).await
     }
 
     /// Has `read` read `file` while it is held still. `None` if it has been deleted.
@@ -469,7 +509,8 @@ impl Scrub<'_> {
     async fn conclude(&self, file: FileId, reading: &Reading) -> Result<Verdict> {
         let mut verdict =
             Verdict { next: reading.next_block.map(|it| Step::Data(file, it)), ..Verdict::default() };
-        reading.findings.iter().for_each(|findings| self.report(&mut verdict, findings));
+        self.report(&mut verdict, &reading.of_data);
+        self.report(&mut verdict, &reading.of_metadata);
         self.blocks_unverified.update(|count| count + reading.blocks_unsummed);
         for blocks in reading.unsummed.iter().filter(|_| reading.is_clean() && reading.marked_free.is_none())
         {

@@ -1,5 +1,6 @@
 //! A scrub finds each kind of damage on a mounted volume, and takes no work for damage.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use allmend_format::group::BITMAP_BLOCKS;
 use allmend_format::item::Mapping;
 use allmend_format::remap::RemapTable;
 use allmend_format::{BlockAddr, FileId, GroupId, InSector, Slot};
-use allmend_fs::{Fs, Lookup};
+use allmend_fs::{Fs, Lookup, WriteAt};
 use allmend_fsck::Problem;
 use allmend_scrub::{Outcome, Step, Walk, take_step};
 use allmend_specimen::{Image, Specimen, write_file};
@@ -151,7 +152,7 @@ fn damage_that_is_in_no_file_is_found() {
 /// Another node writes, replaces and deletes files, and reuses their blocks, while the scrub dawdles between its reads.
 #[test]
 fn work_on_another_node_raises_no_alarm() {
-    let second_looks = Rc::new(std::cell::Cell::new(0));
+    let second_looks = Rc::new(Cell::new(0));
     for seed in 0..20 {
         Specimen::with(Image::unmounted(), seed, async |specimen| {
             let fs = specimen.mount().await.unwrap();
@@ -180,6 +181,73 @@ fn work_on_another_node_raises_no_alarm() {
         });
     }
     assert!(second_looks.get() >= 20, "only {} files changed under the scrub", second_looks.get());
+}
+
+/// A file of which every other block is a hole, so that each of its `PIECES` takes a read.
+const PIECES: u64 = 3000;
+
+async fn write_in_pieces(fs: &Fs) -> (FileId, allmend_fs::Handle) {
+    let (file, handle) = write_file(fs, fs.root(), "image", 0).await.unwrap();
+    for piece in 0..PIECES {
+        fs.write(&handle, WriteAt::Offset(piece * 8192), &[1; 4096]).await.unwrap();
+    }
+    fs.fsync(&handle).await.unwrap();
+    (file, handle)
+}
+
+#[test]
+fn a_job_that_overwrites_a_file_in_many_pieces_hardly_waits() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        let (fs, other) = (specimen.mount().await.unwrap(), specimen.clone());
+        let (worker, longest) =
+            (Host::new("worker", [10, 9, 0, 3].into()), Rc::new(Cell::new(Duration::ZERO)));
+        let (its_fs, (file, handle)) = worker
+            .spawn(async move {
+                let fs = other.mount().await.unwrap();
+                (fs.clone(), write_in_pieces(&fs).await)
+            })
+            .await;
+        specimen.disk.set_faults(Faults { latency_us: 2000, ..Faults::default() });
+        let (waited, second_looks) = (longest.clone(), Rc::new(Cell::new(0)));
+        worker.spawn(async move {
+            for turn in 0_u64.. {
+                let (began, at) = (allmend_env::now(), WriteAt::Offset(turn * 7919 % PIECES * 8192));
+                its_fs.write(&handle, at, &turn.to_le_bytes().repeat(512)).await.unwrap();
+                waited.set(waited.get().max(began.elapsed()));
+            }
+        });
+        let count = second_looks.clone();
+        sim::on_failpoint(move |_, name| {
+            count.update(|count| count + u32::from(name == "scrub.before_locked_read"));
+            None
+        });
+        assert_eq!(found(&scrub(&fs, file).await), []);
+        assert!(second_looks.get() > 0, "nothing changed under the scrub");
+        assert!(longest.get() < Duration::from_millis(300), "a write took {:?}", longest.get());
+    });
+}
+
+#[test]
+fn each_damaged_piece_of_such_a_file_is_counted_once() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        let fs = specimen.mount().await.unwrap();
+        let (file, _) = write_in_pieces(&fs).await;
+        assert_eq!(found(&scrub(&fs, file).await), []);
+        let inode = specimen.block(file.block());
+        for piece in (100..2100).step_by(20) {
+            let leaf = specimen
+                .block(inode.node().child(inode.node().search(2 * piece).unwrap_or_else(|it| it - 1)).addr());
+            let (key, value) = leaf.node().item(leaf.node().search(2 * piece).unwrap());
+            flip_bit(specimen, Mapping::decode(key, value, specimen.superblock()).unwrap().extent.start);
+        }
+        let walk = scrub(&fs, file).await;
+        let [first, _, _, rest] = &walk.damage[..] else { panic!("{:?}", walk.damage) };
+        assert!(
+            first.detail.contains("from byte 819200 on") && rest.detail.contains("and 97 more"),
+            "{:?}",
+            walk.damage
+        );
+    });
 }
 
 #[test]
