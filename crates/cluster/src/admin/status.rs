@@ -11,6 +11,7 @@ use allmend_format::{NodeId, Protocols, SECTOR_BYTES, Slot, Superblock};
 use bytes::Bytes;
 use serde::Serialize;
 
+use crate::membership::join::may_await_successor;
 use crate::sectors::slots::{self, Reading};
 use crate::view::store;
 use crate::{Result, Timing, read_sectors};
@@ -66,6 +67,9 @@ pub struct SlotStatus {
     pub recoveries: u32,
     /// The last of those.
     pub last_recovery: Option<Recovery>,
+    /// Whether its tenant, or its last one, has died with `--rejoin`, and no successor has taken the slot.
+    #[serde(skip)]
+    pub awaits_successor: bool,
 }
 
 impl SlotStatus {
@@ -166,7 +170,10 @@ fn describe(
     is_beating: bool,
 ) -> SlotStatus {
     let is_damaged = control.is_none();
-    let Control { generation, name, tenant, recoveries, last_recovery, .. } = control.unwrap_or_default();
+    let control = control.unwrap_or_default();
+    let awaits_successor = control.tenant.as_ref().is_none_or(|tenant| tenant.fenced)
+        && may_await_successor(&control, control.traits, false);
+    let Control { generation, name, tenant, recoveries, last_recovery, .. } = control;
     let state = match (&tenant, roster.state(NodeId { slot, generation })) {
         _ if is_damaged => SlotState::Damaged,
         (None, _) | (_, None) => SlotState::Free,
@@ -192,5 +199,6 @@ fn describe(
             .map(|it| it.node.map_or_else(|| format!("key {}", it.key), |node| format!("node {node}"))),
         recoveries,
         last_recovery,
+        awaits_successor,
     }
 }

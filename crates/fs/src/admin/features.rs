@@ -1,6 +1,7 @@
 //! Turning features on while the volume is mounted.
 //!
-//! 1. It is refused unless every tenant that could still write knows them.
+//! 1. It is refused unless every tenant that could still write knows them. So it is while a mount with `--rejoin` may be
+//!    about to come back from a fence, since a free slot does not say which release that has.
 //! 2. They are announced, and every member reads that or is fenced. Later joiners see it by themselves. An older node
 //!    that has slipped in since the first step answers with an error, which ends the attempt.
 //! 3. They are made active.
@@ -8,17 +9,20 @@
 //! So whoever finds a feature active knows that every member does its part. A crash leaves at worst an announcement,
 //! on which nobody relies.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use allmend_cluster::{SlotState, SlotStatus, Timing};
 use allmend_device::Disk;
-use allmend_env::{failpoint, sleep};
+use allmend_env::{failpoint, sleep, wall_clock};
 use allmend_format::snapshot::VOLUME_BLOCKS_MAX;
-use allmend_format::{Feature, Features, Superblock};
+use allmend_format::{Feature, Features, Protocols, Superblock};
+use allmend_locks::REJOINING_TIME;
 
 use super::orders::Agent;
 use crate::peers::Channel;
 use crate::{Error, Fs, VolumeError, read_superblock};
 
-/// How often to look whether an older node that seems dead has been fenced. The looks are at least a lease apart.
+/// How often to look whether an older node that seems dead has been fenced, or an absent one is back. The looks are at least a lease apart.
 const LOOKS_MAX: u32 = 30;
 
 impl Fs {
@@ -90,7 +94,8 @@ impl Fs {
 pub async fn order_features(disk: &Disk, features: &[Feature]) -> Result<bool, VolumeError> {
     let Some(agent) = Agent::find(disk).await? else { return Ok(false) };
     if is_outdated(&agent.slot, protocol_of(features)) {
-        let slots = outdated(disk, &read_superblock(disk).await?, protocol_of(features)).await?;
+        let mut slots = allmend_cluster::status(disk, &read_superblock(disk).await?).await?.slots;
+        slots.retain(|slot| is_outdated(slot, protocol_of(features)));
         return Err(refusal(if slots.is_empty() { std::slice::from_ref(&agent.slot) } else { &slots }));
     }
     agent
@@ -100,19 +105,23 @@ pub async fn order_features(disk: &Disk, features: &[Feature]) -> Result<bool, V
 }
 
 /// Fails if a tenant that is not fenced is too old for this `protocol`. If it seems dead, its fence is waited for.
+/// So is the successor of a mount that may be too old.
 pub(super) async fn refuse_older_nodes(
     disk: &Disk,
     superblock: &Superblock,
     protocol: u16,
 ) -> Result<(), VolumeError> {
-    let mut looks = 0;
+    let (mut looks, shuts_out_a_release) = (0, protocol > oldest_admitted(superblock.features));
     loop {
-        let slots = outdated(disk, superblock, protocol).await?;
+        let slots = allmend_cluster::status(disk, superblock).await?.slots;
+        let (outdated, mut absent): (Vec<_>, Vec<_>) =
+            slots.into_iter().partition(|slot| is_outdated(slot, protocol));
+        absent.retain(|slot| shuts_out_a_release && may_come_back(slot));
         looks += 1;
-        if slots.is_empty() {
+        if outdated.is_empty() && absent.is_empty() {
             return Ok(());
-        } else if looks == LOOKS_MAX || slots.iter().any(|slot| slot.state == SlotState::Active) {
-            return Err(refusal(&slots));
+        } else if looks == LOOKS_MAX || outdated.iter().any(|slot| slot.state == SlotState::Active) {
+            return Err(if outdated.is_empty() { deferral(&absent) } else { refusal(&outdated) });
         }
         sleep(Timing::LEASE).await;
     }
@@ -122,20 +131,35 @@ fn protocol_of(features: &[Feature]) -> u16 {
     features.iter().map(|feature| feature.about().protocol).max().unwrap_or(0)
 }
 
-async fn outdated(
-    disk: &Disk,
-    superblock: &Superblock,
-    protocol: u16,
-) -> Result<Vec<SlotStatus>, VolumeError> {
-    let mut slots = allmend_cluster::status(disk, superblock).await?.slots;
-    slots.retain(|slot| is_outdated(slot, protocol));
-    Ok(slots)
+/// The oldest version of the protocol whose speakers can use a volume with these `features`.
+fn oldest_admitted(features: Features) -> u16 {
+    let announced = Feature::ALL.iter().chain(Feature::ON_REQUEST).filter(|it| features.is_announced(**it));
+    announced.map(|feature| feature.about().protocol).fold(Protocols::SPOKEN.oldest, u16::max)
+}
+
+/// Whether the slot's mount is without a node, and still has time to come back for its files.
+fn may_come_back(slot: &SlotStatus) -> bool {
+    let now = wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
+    // The recoverer's clock may be ahead of this one.
+    let is_recent = |unix_ms| now.abs_diff(Duration::from_millis(unix_ms)) < REJOINING_TIME;
+    slot.awaits_successor
+        && (slot.state != SlotState::Free
+            || slot.last_recovery.as_ref().is_some_and(|it| is_recent(it.ended_unix_ms)))
 }
 
 /// Whether the slot has a tenant that may still write, and does not speak the `needed` version of the protocol.
 fn is_outdated(slot: &SlotStatus, needed: u16) -> bool {
     slot.protocols.is_some_and(|spoken| spoken.newest < needed)
         && !matches!(slot.state, SlotState::Fenced | SlotState::Recovering)
+}
+
+fn deferral(absent: &[SlotStatus]) -> VolumeError {
+    let names = Vec::from_iter(absent.iter().map(|slot| slot.name.as_str())).join(", ");
+    VolumeError::Unfinished(format!(
+        "{names} has lost its node, and may come back with an older release, whose calls would then wait for ever; \
+         wait until it is back, or for {} s if it is gone for good",
+        REJOINING_TIME.as_secs()
+    ))
 }
 
 fn refusal(slots: &[SlotStatus]) -> VolumeError {

@@ -114,6 +114,70 @@ fn an_older_node_is_named_while_it_lives_and_outwaited_once_it_is_dead() {
     });
 }
 
+/// Runs `test` on a volume of 0.2.0, with a node and a mount with `--rejoin` that has just lost its own.
+fn beside_an_absent_mount(test: impl AsyncFnOnce(&Rig, &Node)) {
+    on_volume(256 * MIB, async |rig| {
+        let mut features = Features::default();
+        for feature in Feature::REQUIRED {
+            features.announce(*feature);
+            features.activate(*feature);
+        }
+        set_features(rig, features);
+        let node = rig.mount().await;
+        rig.kill(&rig.mount_with(rejoining_with(FEATURE.about().protocol - 1)).await);
+        test(rig, &node).await;
+    });
+}
+
+fn rejoining_with(protocol: u16) -> Config {
+    let mut config = crate::successors::rejoining(false);
+    config.cluster.name = "elder".into();
+    config.cluster.protocols.newest = protocol;
+    config
+}
+
+#[test]
+fn a_mount_that_may_come_back_with_an_older_release_is_not_shut_out_until_its_time_is_up() {
+    for absent_for in [0, 5] {
+        beside_an_absent_mount(async |rig, node| {
+            let before = superblock(rig).features;
+            sleep(Duration::from_secs(absent_for)).await;
+            assert!(enable(node).await.unwrap_err().to_string().contains("elder has lost its node"));
+            assert_eq!(superblock(rig).features, before);
+            node.run(async |fs| fs.enable_features(Feature::REQUIRED).await).await.expect("it knows those");
+            sleep(allmend_locks::REJOINING_TIME).await;
+            enable(node).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn one_that_comes_back_meanwhile_is_judged_by_its_successor() {
+    let newest = Config::default().cluster.protocols.newest;
+    for protocol in [FEATURE.about().protocol - 1, newest] {
+        beside_an_absent_mount(async |rig, node| {
+            let (before, enabled) = (superblock(rig).features, enable(node));
+            sleep(Duration::from_secs(8)).await;
+            assert_eq!(superblock(rig).features, before);
+            rig.mount_with(rejoining_with(protocol)).await;
+            match enabled.await {
+                Ok(()) => assert_eq!(protocol, newest),
+                Err(error) => assert!(protocol < newest && error.to_string().contains("(elder)"), "{error}"),
+            }
+        });
+    }
+}
+
+#[test]
+fn a_mount_that_has_been_away_for_minutes_is_not_shut_out() {
+    allmend_env::known_bug("features-stranded-an-absent-mount", "it is shut out", || {
+        beside_an_absent_mount(async |_, node| {
+            sleep(2 * allmend_locks::REJOINING_TIME).await;
+            assert!(enable(node).await.is_err(), "it is shut out");
+        });
+    });
+}
+
 #[test]
 fn an_older_node_that_slips_in_keeps_a_feature_from_becoming_active() {
     on_volume_without_features(async |rig| {
