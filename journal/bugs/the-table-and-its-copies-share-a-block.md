@@ -1,6 +1,6 @@
 # The table of bad sectors and its copies share a block
 
-**The first two are fixed, and the third is open.** Found by a tester (a model).
+**All three are fixed.** Found by a tester (a model).
 
 | How it showed | Cause | A route |
 |---|---|---|
@@ -25,6 +25,10 @@ A replay goes by the features that it found at its start. One that spans the who
 
 The first draft failed `a_journal_is_kept_until_the_disk_takes_all_its_blocks`. That spoils all spares, and `spare_area` still counted the copies' blocks among them, so the repair also began to move the copies.
 
+**A lost write is made again for a while before it costs spares** (`cluster/src/sectors/remap.rs`): for 25 ms a sector, and twice as long for each loss that has cost that node spares within ten minutes of the last. The most is 10 s.
+So a single bad block delays its write by 0.2 s, and a spell of losses stalls the node's commits as a slow disk would. A journal that loses all writes for good still stops its node, after minutes.
+No spare is given back: every reader goes by the later of two tables, which rests on the table only growing.
+
 ## Tests
 
-The last three in `crates/fs/tests/fs/table_copy.rs`. In `tests/formats`, a volume of `e0fb3075` gets the feature with a spare in use, and then loses the table and both old copies.
+`a_journal_whose_writes_are_lost_for_seconds_stops_no_node_and_leaves_most_spares`, in `crates/fs/tests/fs/sums.rs`, and the last three in `crates/fs/tests/fs/table_copy.rs`. In `tests/formats`, a volume of `e0fb3075` gets the feature with a spare in use, and then loses the table and both old copies.

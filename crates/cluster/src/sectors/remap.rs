@@ -18,7 +18,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_device::{Disk, Error, Result, Swap};
-use allmend_env::{failpoint, reached};
+use allmend_env::{Instant, failpoint, now, reached, sleep};
 use allmend_format::remap::{Remap, RemapTable, SPARES_BESIDE_COPIES};
 use allmend_format::{Feature, Features, InSector, SECTOR_BYTES, Sector, Superblock, VolumeId};
 use bytes::Bytes;
@@ -40,6 +40,12 @@ const SPARE_ATTEMPTS: usize = 3;
 /// How often a write that the disk confirms and does not keep is made, before its sectors count as bad.
 const WRITE_ATTEMPTS: usize = 3;
 
+/// A spare is taken for good, and such a loss may pass. So it must also have lasted this long for each sector, and twice as long
+/// for each loss that has lately cost spares.
+const LOSS_PATIENCE: Duration = Duration::from_millis(25);
+const LOSS_PATIENCE_MAX: Duration = Duration::from_secs(10);
+const LOSSES_FORGOTTEN_AFTER: Duration = Duration::from_secs(600);
+
 /// A volume's disk, with its bad sectors replaced. Clones share their copy of the table.
 #[derive(Clone)]
 pub struct RemappedDisk {
@@ -60,6 +66,8 @@ struct Shared {
     read_in_view: Cell<Option<u64>>,
     /// Held while the table is read or changed, so that a slow read cannot bring an old one back.
     turn: Mutex<()>,
+    /// When lost writes last cost spares, and how often they had lately.
+    losses: Cell<Option<(Instant, u32)>>,
     /// Each command that is unanswered holds a clone.
     unanswered: Rc<()>,
 }
@@ -85,6 +93,7 @@ impl RemappedDisk {
             table: RefCell::default(),
             read_in_view: Cell::new(None),
             turn: Mutex::new(()),
+            losses: Cell::new(None),
             unanswered: Rc::new(()),
         };
         Self { disk: disk.clone(), shared: Rc::new(shared) }
@@ -160,26 +169,47 @@ impl RemappedDisk {
     /// the disk has lost the write. Sectors that go on losing it are replaced. Nobody else may be writing there.
     #[allmend_env::boxed]
     pub async fn write_and_verify(&self, offset: u64, data: Bytes) -> Result<()> {
-        for attempt in 1..=WRITE_ATTEMPTS + SPARE_ATTEMPTS {
+        let (began, mut attempts, mut moves) = (now(), 0, 0);
+        while moves <= SPARE_ATTEMPTS {
             if self.write_and_look(offset, data.clone()).await? {
                 return Ok(());
             }
             let lost = Box::pin(self.differing_sectors(offset, &data)).await?;
             let Some(first) = lost.first() else { return Ok(()) };
-            tracing::error!(
-                "the disk has confirmed a write to sector {} and not kept it; see to the disk",
-                offset / SECTOR + *first as u64
-            );
-            for run in lost
-                .chunk_by(|left, right| right - left < BLOCK_SECTORS)
-                .filter(|_| attempt >= WRITE_ATTEMPTS)
-            {
+            attempts += 1;
+            if attempts == 1 {
+                tracing::error!(
+                    "the disk has confirmed a write to sector {} and not kept it; see to the disk",
+                    offset / SECTOR + *first as u64
+                );
+            }
+            if attempts < WRITE_ATTEMPTS {
+                continue;
+            } else if !self.gives_up_on(lost.len(), began.elapsed()) {
+                sleep(began.elapsed() / 8 + LOSS_PATIENCE).await;
+                continue;
+            }
+            moves += 1;
+            for run in lost.chunk_by(|left, right| right - left < BLOCK_SECTORS) {
                 let skip = run[0] * SECTOR_BYTES;
                 let part = data.slice(skip..(run[run.len() - 1] + 1) * SECTOR_BYTES);
                 Box::pin(self.move_to_spares(offset + skip as u64, part)).await?;
             }
         }
         Err(Error::Medium(format!("it does not keep what is written from sector {} on", offset / SECTOR)))
+    }
+
+    /// Whether so many `sectors`, whose writes have been lost for so long, are to get spares now.
+    fn gives_up_on(&self, sectors: usize, lost_for: Duration) -> bool {
+        let recent = self.shared.losses.get().filter(|(last, _)| last.elapsed() < LOSSES_FORGOTTEN_AFTER);
+        let count = recent.map_or(0, |(_, count)| count);
+        let patience =
+            LOSS_PATIENCE.saturating_mul(2_u32.saturating_pow(count).saturating_mul(sectors as u32));
+        let is_overdue = lost_for >= patience.min(LOSS_PATIENCE_MAX);
+        if is_overdue {
+            self.shared.losses.set(Some((now(), count + 1)));
+        }
+        is_overdue
     }
 
     /// See [`Disk::write_and_look`]. Nothing is seen of a write that involves spares.

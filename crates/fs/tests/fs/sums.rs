@@ -301,6 +301,43 @@ fn nor_does_a_lost_write_of_the_journals_head() {
 }
 
 #[test]
+fn a_journal_whose_writes_are_lost_for_seconds_stops_no_node_and_leaves_most_spares() {
+    for (seconds, jobs) in [(6, 1), (6, 100), (30, 4)] {
+        on_volume(VOLUME_BYTES, async |rig| {
+            let (writer, layout) = (rig.mount().await, crate::growth::superblock(rig));
+            let journal = layout.journal_area(writer.fs().cluster().me().slot);
+            let lost = StrayRange { offset: journal.start, bytes: journal.end - journal.start, to: None };
+            rig.disk.set_faults(Faults { stray_ranges: vec![lost], ..Faults::default() });
+            let job = |job| {
+                writer.run(async move |fs| {
+                    let mut saved = Vec::new();
+                    for seed in 0..60 {
+                        let file = put(fs, fs.root(), &format!("{job}-{seed}"), &noise(seed, 3000)).await?;
+                        fs.sync().await?;
+                        saved.push((file, seed));
+                    }
+                    allmend_fs::Result::<_>::Ok(saved)
+                })
+            };
+            let jobs = futures::future::try_join_all((0..jobs).map(job));
+            allmend_env::sleep(std::time::Duration::from_secs(seconds)).await;
+            rig.disk.set_faults(Faults::default());
+            let saved = jobs.await.expect("no call fails").concat();
+            let table = rig.disk.peek(layout.remap_table_offset(), 512);
+            let table =
+                allmend_format::remap::RemapTable::read(&table.as_chunks().0[0], layout.volume).unwrap();
+            assert!(rig.disk.counters().stray_writes > 0);
+            assert!(table.spares_taken <= 256 && table.entries.len() <= 12, "{table:?}");
+            rig.kill(&writer);
+            let reader = rig.mount().await;
+            for (file, seed) in saved {
+                assert!(reader.run(async move |fs| contents(fs, file).await).await == noise(seed, 3000));
+            }
+        });
+    }
+}
+
+#[test]
 fn only_an_overwrite_of_all_of_a_damaged_block_gives_it_a_new_sum() {
     on_volume(VOLUME_BYTES, async |rig| {
         let (node, data) = (rig.mount().await, noise(1, 3 * BLOCK - 100));
