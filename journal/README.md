@@ -446,6 +446,8 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A commit that the array had lost passed for one that was never sent](bugs/a-lost-commit-passed-for-one-never-sent.md)
 - [One damaged block, or a killed `check-disk`, locked the operator out](bugs/tools-locked-the-operator-out.md)
 - [A scrub hung on bad sectors, and named only three](bugs/a-scrub-hung-on-bad-sectors.md)
+- [A scrub held a sound, busy file for seconds](bugs/a-scrub-held-a-busy-file.md)
+- [`features enable` stranded a mount that was without its node](bugs/features-stranded-an-absent-mount.md)
 - [A scrub said "no damage was found" of what it had never looked at](bugs/a-scrub-called-damage-sound.md)
 - [A 32-bit program's call was taken for another, and its read or append was lost](bugs/a-32-bit-call-was-taken-for-another.md)
 - [A hand-over stood for ten seconds, and was refused](bugs/a-hand-over-stood-for-ten-seconds.md)

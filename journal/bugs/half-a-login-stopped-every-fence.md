@@ -20,6 +20,8 @@ Without a secret, a login is now one request, on every disk (`iscsi/src/negotiat
 | Also thought of | Why not |
 |---|---|
 | Fence without a login, once a stranger's goes unanswered too | A login that waits for a held write keeps strangers out in just the same way. |
+| Prove the fence by a reset, on a session that stands | A reset passes over the writes of a connection that is closing, as those of a node that reconnects are. It can also [hang 6.1](a-reset-hung-lio.md). |
+| Send the four requests in two bursts | It shortens the gap to one round trip, and does not close it. Other targets may refuse a request that comes before their answer. Not built. |
 | Have the watchdog close the socket | It helps only a stopped process, and not a machine that is frozen, cut off or without power. |
 
 **Tests.** The stand-in's `logs_in_like_lio` is in all of the simulator's and `torture`'s seeds with LIO.
