@@ -85,7 +85,7 @@ pub use allmend_format::{FileId, Plan};
 pub use allmend_journal::Ticket;
 pub use allmend_locks::{Mode, Pin};
 pub use certainty::Partial;
-pub use data::{CachedReader, Filled, Growth, Handle, Presence, joined};
+pub use data::{CachedReader, Filled, Growth, Handle, Presence, ReadLock, joined};
 pub use durability::{Commit, Unconfirmed};
 pub use error::{Error, Lack, Result, VolumeError};
 pub use export::FileHandles;
@@ -97,7 +97,7 @@ pub use mkfs::{
     find_occupant, mkfs, mkfs_for, mkfs_on, read_either_place, read_superblock, refuse_silent_nodes,
 };
 pub use mount::Config;
-pub use names::{Bookmark, CREATE_TRIES_MAX, FileRename, LINKS_MAX, NewName, Place, Turn};
+pub use names::{Bookmark, CREATE_TRIES_MAX, FileRename, Followers, LINKS_MAX, NewName, Place, Turn};
 pub use permissions::{
     ANY_GROUP, Caller, Capability, EXECUTE, Permissions, READ, Root, TO_APPEND, User, WRITE,
 };

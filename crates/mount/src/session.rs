@@ -140,6 +140,9 @@ impl Session {
             let gate = watchdog.gate.iter().map(|gate| gate.0.as_fd());
             let descriptors = Vec::from_iter([device.as_fd()].into_iter().chain(gate));
             link.keep_tables((&adapter, &device), &mountpoint, None, options).await?;
+            if features.caches_reads {
+                link.relief().header.require_cached_reads();
+            }
             link.has_mounted(&adapter, &mountpoint, &first_request, options, &descriptors).await?;
             link.begin_serving(&adapter);
         }
@@ -375,7 +378,7 @@ impl Session {
 /// How a node that has stopped for this `reason` asks for a successor. `None` if the volume is no longer what jobs take it for.
 pub fn exit_after(reason: &Stopped) -> Option<Exit> {
     match reason {
-        Stopped::Fenced | Stopped::Evicted => Some(Exit::Replaced),
+        Stopped::Fenced | Stopped::Evicted | Stopped::Starved => Some(Exit::Replaced),
         Stopped::Failed(_) => Some(Exit::Broken),
         Stopped::ReservationLost | Stopped::RolledBack | Stopped::Left => None,
     }

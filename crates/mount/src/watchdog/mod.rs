@@ -1,14 +1,14 @@
 //! A second process, which does for the kernel what a dead or paused node cannot.
 //!
 //! **When the lease ends, it shuts the read [`gate`] and drops the pages of open files.** A mapping or a `splice` checks no
-//! timeout, and would show them for ever. It tells other nodes that ask when they are all gone. If a fenced node's
+//! timeout, and would show them for ever. It tells other nodes that ask whether they are going or gone. If a fenced node's
 //! requests keep some there, it fails those, or kills the node so that a successor gets them. If `umount -f` has come first, the
 //! [`evictor`] sees to them.
 //!
 //! **While the node is silent, it lets the last unmount through,** which on a block device would wait for the node.
 //!
 //! **If the mount outlives its node,** it goes on with those two until a successor serves (`relief`).
-//! It kills a node that has been fenced and hangs.
+//! It kills a node that has been fenced or has handed over, and hangs.
 //!
 //! **When the node ends** otherwise, it does the same, and raises those files' sizes. So a `splice` sends a request, and fails, where
 //! it would find an end that other nodes have since moved. A seek that the node has answered is first left to read the
@@ -24,11 +24,13 @@
 
 #![allow(unsafe_code)]
 
+mod alarm;
 mod combing;
 pub mod evictor;
 pub mod gate;
 mod leases;
 mod locker;
+mod loss;
 pub mod messages;
 mod process;
 mod relief;
@@ -42,7 +44,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::rc::Rc;
 
 use allmend_cluster::{Cluster, Timing};
-use allmend_env::{now, random};
+use allmend_env::{Instant, now, random};
 use allmend_format::slot::WatchdogContact;
 use allmend_fuse::tables::Field;
 use rustix::io::Errno;
@@ -51,6 +53,7 @@ use rustix::process::{Pid, WaitId, WaitIdOptions, WaitOptions};
 use crate::Options;
 use crate::device::board::Board;
 use crate::mountpoint::{Connection, open_abort_file};
+use crate::watchdog::alarm::Alarm;
 use crate::watchdog::gate::Gate;
 use crate::watchdog::messages::Messenger;
 use crate::watchdog::process::Watch;
@@ -59,6 +62,7 @@ pub use crate::watchdog::relief::Relief;
 /// The second process. Dropping it has it do what it does when the node dies, and waits for that.
 pub struct Watchdog {
     abort: OwnedFd,
+    alarm: Rc<Alarm>,
     /// Set from the start on.
     process: Cell<Option<Pid>>,
     pub gate: Option<Gate>,
@@ -77,17 +81,27 @@ impl Watchdog {
         options: &Options,
         relief: Option<Relief<'_>>,
     ) -> io::Result<Self> {
-        let abort = open_abort_file(connection)?;
-        let (told, rejoins) = (Rc::downgrade(board), relief.is_some());
+        let (abort, alarm) = (open_abort_file(connection)?, Rc::new(Alarm::new()?));
+        let (told, timer, rejoins) = (Rc::downgrade(board), alarm.clone(), relief.is_some());
+        let latest = Cell::new(Instant::ZERO);
         cluster.on_lease_end(move |end, drop_time| {
             let Some(board) = told.upgrade() else { return };
+            if end > latest.get() {
+                latest.set(end);
+                board.note_renewal();
+            }
             // A heartbeat from before a pause gives a lease that is over already. No page is filled under it, so it must not
             // undo the evidence that they went in time.
             let end = if rejoins && end <= now() { end.min(board.notices().lease_end()) } else { end };
+            // The timer comes first, so that it is never later than the last heartbeat allows. A node that stops is about to end.
+            timer.set(match end {
+                Instant::ZERO => board.notices().last_lease_end().min(now() + Timing::LEASE),
+                end => end,
+            });
             board.set_lease(end, drop_time > Timing::DROP_TIME_FREE);
         });
         let oldest_kernel = options.oldest_kernel;
-        let watchdog = Self { abort, process: Cell::new(None), gate, connection, oldest_kernel };
+        let watchdog = Self { abort, alarm, process: Cell::new(None), gate, connection, oldest_kernel };
         watchdog.fork(device, board, cluster, relief)?;
         Ok(watchdog)
     }
@@ -129,6 +143,7 @@ impl Watchdog {
         let watch = Watch {
             node: rustix::process::getpid().as_raw_nonzero().get(),
             notices: board.notices(),
+            alarm: &self.alarm,
             kernel: Messenger(device),
             abort: self.abort.as_fd(),
             connection: self.connection,
@@ -138,10 +153,11 @@ impl Watchdog {
             oldest_kernel: self.oldest_kernel,
             can_await_lock: crate::device::habits::seen().notifications_await_lock,
             relief,
-            lost_at: None.into(),
+            loss: Default::default(),
             last_lease_end: Default::default(),
             are_pages_gone: false.into(),
             held_up_since: None.into(),
+            are_going: Default::default(),
             punctuality: Default::default(),
         };
         // SAFETY: the child makes only async-signal-safe calls and never returns.
@@ -166,7 +182,7 @@ impl Drop for Watchdog {
         self.gate = None;
         // SAFETY: plain system calls, on a child that has not been reaped.
         unsafe {
-            libc::kill(process.as_raw_pid(), process::has_ended());
+            libc::kill(process.as_raw_pid(), alarm::has_ended());
             libc::kill(process.as_raw_pid(), libc::SIGCONT);
         }
         while rustix::process::waitpid(Some(process), WaitOptions::empty()).err() == Some(Errno::INTR) {}

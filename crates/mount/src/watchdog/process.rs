@@ -12,7 +12,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use std::{mem, ptr, thread};
 
-use allmend_cluster::{Readiness, Timing, notice_of_fence, question_of_life, question_of_work};
+use allmend_cluster::{
+    Readiness, Timing, notice_of_fence, question_of_life, question_of_pages, question_of_work,
+};
 use allmend_env::{Instant, now};
 use allmend_fuse::protocol::abi::NodeId;
 use allmend_fuse::tables::Field;
@@ -21,17 +23,19 @@ use allmend_fuse::{LAST_SIZE, WAIT_FOR_UNSEEN};
 use crate::callers::procfs::{block_until_run, is_stopped, processor_time_ms};
 use crate::device::board::{List, Notices, SharedMemory};
 use crate::mountpoint::Connection;
+use crate::watchdog::alarm::{Alarm, await_signal, died, has_ended};
 use crate::watchdog::combing::Combers;
 use crate::watchdog::evictor;
 use crate::watchdog::gate::Gate;
+use crate::watchdog::loss::Loss;
 use crate::watchdog::messages::Messenger;
 use crate::watchdog::relief::{Punctuality, Relief};
 use crate::watchdog::sweep::{STEP, Sweep};
 
-/// Those that cannot be dirty come first, since the others can use up the sweepers.
 const WITH_PAGES: &[List] = &[List::Clean, List::Pinned, List::Writable];
 
-/// The same, by the two times that [`Punctuality`] allows them.
+/// The same, by what waits for them: the node's recovery, or only changes to their files. [`Punctuality`] allows each a time.
+/// Those that cannot be dirty come first, since the others can use up the sweepers.
 const BY_DEADLINE: [&[List]; 2] = [&[List::Clean, List::Writable], &[List::Pinned]];
 
 /// How often the board is looked at while the node has no lease, once its pages are gone.
@@ -63,6 +67,7 @@ const COMBING_MAX: Duration = Duration::from_millis(200);
 pub struct Watch<'a> {
     pub node: libc::pid_t,
     pub notices: &'a Notices,
+    pub alarm: &'a Alarm,
     pub kernel: Messenger<'a>,
     pub abort: BorrowedFd<'a>,
     pub connection: Connection,
@@ -77,14 +82,15 @@ pub struct Watch<'a> {
     pub can_await_lock: bool,
     /// Set if the mount is to outlive the node.
     pub relief: Option<Relief<'a>>,
-    /// When the node was found to have been fenced, or such a node to have ended.
-    pub lost_at: Cell<Option<Instant>>,
+    pub loss: Loss,
     /// When the lease of a node that has ended would have run out.
     pub last_lease_end: Cell<Instant>,
     /// Whether all pages have been dropped since the node last had a lease.
     pub are_pages_gone: Cell<bool>,
     /// Since when pages may have lain behind busy ones.
     pub held_up_since: Cell<Option<Instant>>,
+    /// Whether those of each part of [`BY_DEADLINE`] are still on their way out.
+    pub are_going: Cell<[bool; 2]>,
     pub punctuality: Punctuality,
 }
 
@@ -104,7 +110,7 @@ impl Watch<'_> {
         let was_killed = self.watch_lease(|pause| {
             let_unmount_through();
             match self.relief {
-                Some(_) => self.end_hung_node(),
+                Some(relief) => self.end_hung_node(relief),
                 None => self.fail_requests_that_keep_pages(&tried_from),
             }
             // SAFETY: a plain system call.
@@ -112,12 +118,12 @@ impl Watch<'_> {
             let signal = await_signal(&[has_ended(), died()], if is_orphan { Duration::ZERO } else { pause });
             (is_orphan || signal.is_some()).then_some(signal != Some(has_ended()))
         });
-        self.punctuality.note_lease(self.notices.lease_end());
+        self.punctuality.note_lease(self.notices);
         self.last_lease_end.set(self.notices.lease_end());
         self.notices.end_lease();
         self.notices.loans.end_all();
         if let Some(relief) = self.relief.filter(|_| was_killed) {
-            self.lost_at.set(Some(now()));
+            self.loss.note(self.notices);
             let is_relieved = self.watch_lease(|pause| {
                 let_unmount_through();
                 relief.wait(self.node, self.notices, &self.punctuality, pause)
@@ -125,7 +131,7 @@ impl Watch<'_> {
             if is_relieved {
                 self.close_gate();
                 // The successor has dropped the pages.
-                self.stay_behind(&Sweep::new(self.notices, &[], &|_| true, &|| -1));
+                self.stay_behind(&[]);
                 // SAFETY: it ends the process.
                 unsafe { libc::_exit(0) }
             }
@@ -142,7 +148,7 @@ impl Watch<'_> {
 
     /// Whether the node has been fenced, and its requests keep pages in the kernel.
     fn keeps_pages(&self) -> bool {
-        self.lost_at.get().is_some()
+        self.loss.since(self.notices).is_some()
             && self.held_up_since.get().is_some_and(|since| since.elapsed() > COMBING_MAX)
     }
 
@@ -162,9 +168,13 @@ impl Watch<'_> {
         start
     }
 
-    /// A fenced node can only end. One that is stopped would not, and would keep its successor away.
-    fn end_hung_node(&self) {
-        let Some(since) = self.lost_at.get() else { return };
+    /// A node that has been fenced or has handed over can only end. One that is stopped would not, and would keep its successor away.
+    fn end_hung_node(&self, relief: Relief) {
+        // Nobody fences one that has left the view, or was alone in it.
+        if relief.has_handed_over(self.node) && self.notices.lease_end() <= now() {
+            self.loss.note(self.notices);
+        }
+        let Some(since) = self.loss.since(self.notices) else { return };
         if (self.keeps_pages() || is_stopped(self.node as u32) || since.elapsed() > ENDING_MAX)
             && self.notices.lease_end() <= now()
             && let Some(node) = rustix::process::getppid().filter(|it| it.as_raw_pid() == self.node)
@@ -199,12 +209,13 @@ impl Watch<'_> {
         }
     }
 
-    /// Closes every descriptor but the gate, the listener and these. The rest must never be used again.
+    /// Closes every descriptor but the gate, the listener, the alarm and these. The rest must never be used again.
     fn close_all_but(&self, [a, b, c]: [Option<RawFd>; 3]) {
         let gate = self.gate.get().map(|gate| gate.0.as_raw_fd());
         let line = self.relief.map(|relief| relief.line.as_raw_fd());
-        let mut kept =
-            [a, b, c, gate, line, self.listener.map(|(listener, _)| listener.as_raw_fd()), Some(RawFd::MAX)];
+        let listener = self.listener.map(|(listener, _)| listener.as_raw_fd());
+        let [timer, signals] = self.alarm.descriptors().map(Some);
+        let mut kept = [a, b, c, gate, line, listener, timer, signals, Some(RawFd::MAX)];
         kept.sort_unstable();
         let mut first = 0;
         for fd in kept.into_iter().flatten() {
@@ -225,15 +236,16 @@ impl Watch<'_> {
                 return result;
             }
             let end = self.notices.lease_end();
-            self.punctuality.note_lease(end);
+            self.punctuality.note_lease(self.notices);
             lapse.take_if(|(since, ..)| *since != end);
-            pause = end.saturating_duration_since(now());
-            if !pause.is_zero() {
+            if now() < end {
                 self.held_up_since.set(None);
                 self.are_pages_gone.set(false);
+                self.are_going.set([false; _]);
                 self.answer_with(false, false);
-                // The node may cut it short.
-                pause = pause.min(Timing::LEASE);
+                self.alarm.sleep(self.listener.map(|(listener, _)| listener));
+                // Whoever has called has yet to say what for.
+                pause = self.notices.lease_end().saturating_duration_since(now()).min(SILENT_POLL);
                 continue;
             }
             // Each time, since the node may have been about to open it. A read is better off waiting for a successor behind it.
@@ -259,6 +271,7 @@ impl Watch<'_> {
             if let Some(relief) = self.relief.filter(|_| self.notices.lease_end() == end) {
                 self.punctuality.note_pages(relief.header, left);
             }
+            self.are_going.set(sweeps.each_ref().map(|it| !it.is_at_rest() && !self.kernel.has_ended()));
             self.answer_with(are_gone, has_looked);
             let is_at_rest = sweeps.iter().all(|sweep| sweep.is_done() || sweep.asleep_for() > Timing::LEASE);
             pause = if is_at_rest { SILENT_POLL } else { STEP };
@@ -299,7 +312,7 @@ impl Watch<'_> {
         let is_over = |sweep: &Sweep| sweep.is_done() || is_passed && !sweep.has_files_waiting();
         let is_held_up = !sweeps.iter().all(is_over);
         self.held_up_since.update(|since| is_held_up.then(|| since.unwrap_or_else(now)));
-        if self.lost_at.get().is_some() {
+        if self.loss.since(self.notices).is_some() {
             sweeps
                 .iter_mut()
                 .filter(|it| !it.is_done() && it.has_files_waiting())
@@ -361,13 +374,12 @@ impl Watch<'_> {
             }
             is_heard
         };
-        let mut sweeps = [
-            Sweep::new(notices, WITH_PAGES, &drop_pages, &fork),
-            Sweep::new(notices, &[List::Open], &hide_end, &fork),
-        ];
+        let [unpinned, pinned] = BY_DEADLINE.map(|lists| Sweep::new(notices, lists, &drop_pages, &fork));
+        let mut sweeps = [unpinned, pinned, Sweep::new(notices, &[List::Open], &hide_end, &fork)];
         self.complete(&mut sweeps, has_all_requests);
-        let [pages, ends] = &sweeps;
-        if !pages.is_done() {
+        self.are_going.set([false; _]);
+        let [pages @ .., ends] = &sweeps;
+        if !pages.iter().all(Sweep::is_done) {
             self.evict_if_unheard();
         }
         let refusing = match self.gate.get() {
@@ -382,7 +394,7 @@ impl Watch<'_> {
         }
         let until = now() + refusing;
         while now() < until && kernel.refuse_requests(SILENT_POLL) {
-            self.answer(pages.is_done());
+            self.answer(pages);
         }
         _ = rustix::io::write(self.abort, b"1");
         self.stay_behind(pages);
@@ -410,8 +422,8 @@ impl Watch<'_> {
         child > 0
     }
 
-    /// Fails requests until the `sweeps` are done, or have begun every file and are stuck. The first drops the pages.
-    fn complete(&self, sweeps: &mut [Sweep; 2], has_all_requests: bool) {
+    /// Fails requests until the `sweeps` are done, or have begun every file and are stuck. The first two drop the pages.
+    fn complete(&self, sweeps: &mut [Sweep; 3], has_all_requests: bool) {
         let is_over = |sweep: &Sweep| {
             sweep.is_done()
                 || sweep.asleep_for() >= STUCK_AFTER
@@ -430,7 +442,9 @@ impl Watch<'_> {
             if !self.kernel.refuse_requests(STEP) {
                 return;
             }
-            self.answer(sweeps[0].is_done());
+            let [pages @ .., _] = &*sweeps;
+            self.are_going.set(pages.each_ref().map(|it| !it.is_done() && it.asleep_for() < STUCK_AFTER));
+            self.answer(pages);
         }
     }
 
@@ -438,7 +452,7 @@ impl Watch<'_> {
     ///
     /// It tells a recoverer that has yet to ask. And if some file's end could not be hidden, it keeps the gate shut and fails
     /// the reads, for as long as the kernel has the file system.
-    fn stay_behind(&self, pages: &Sweep) {
+    fn stay_behind(&self, pages: &[Sweep]) {
         let until = now() + Timing::DROP_TIME_MAX;
         let is_needed = || {
             self.gate.get().is_some_and(Gate::is_needed)
@@ -451,37 +465,42 @@ impl Watch<'_> {
             _ = rustix::process::chdir(c"/");
             self.gate.get().inspect(|gate| gate.deny_taken_reads());
             while is_needed() && await_signal(&[libc::SIGTERM], SILENT_POLL).is_none() {
-                self.answer(pages.is_done());
+                self.answer(pages);
                 self.gate.get().inspect(|gate| gate.deny_reads());
             }
         }
     }
 
-    /// Tells those who are asking whether the pages `are_gone`.
-    fn answer(&self, are_gone: bool) {
-        self.answer_with(are_gone, true);
+    /// Tells those who are asking whether the sweeps of the `pages` are done.
+    fn answer(&self, pages: &[Sweep]) {
+        self.answer_with(pages.iter().all(Sweep::is_done), true);
     }
 
-    /// The same, and tells one who reports a fence whether all else `is_done` that the fence calls for.
+    /// Tells them whether the pages `are_gone`, and one who reports a fence whether all else `is_done` that the fence calls for.
     fn answer_with(&self, are_gone: bool, is_done: bool) {
         let Some((listener, token)) = self.listener else { return };
         let readiness = match self.held_up_since.get() {
             Some(_) if !are_gone => Readiness::HeldUp,
-            _ if is_done && (self.relief.is_none() || self.lost_at.get().is_some()) => Readiness::Ready,
+            _ if self.are_going.get()[0] => Readiness::Dropping,
+            _ if is_done && (self.relief.is_none() || self.loss.since(self.notices).is_some()) => {
+                Readiness::Ready
+            }
             _ => Readiness::AtWork,
         };
         let until = now() + STEP;
         for mut asker in listener.incoming().map_while(Result::ok).take(ANSWERS_AT_ONCE) {
             let words = hear(&mut asker, until);
             let is_parent = || rustix::process::getppid().is_some_and(|it| it.as_raw_pid() == self.node);
-            let lives = || is_parent() && self.lost_at.get().is_none();
+            let lives = || is_parent() && self.loss.since(self.notices).is_none();
             if words == Some(question_of_life(token)) {
                 _ = asker.write_all(&[(lives() && !is_stopped(self.node as u32)).into()]);
             } else if words == Some(question_of_work(token)) {
                 let time = lives().then(|| processor_time_ms(self.node as u32)).flatten();
                 _ = asker.write_all(&time.unwrap_or_default().to_le_bytes());
+            } else if words == Some(question_of_pages(token)) {
+                _ = asker.write_all(&[self.are_going.get().contains(&true).into()]);
             } else if words == Some(notice_of_fence(token)) {
-                self.lost_at.update(|since| since.or(Some(now())));
+                self.loss.note(self.notices);
                 _ = asker.write_all(&[readiness as u8]);
             } else {
                 self.has_answered.set(are_gone && asker.write_all(&token).is_ok());
@@ -515,25 +534,4 @@ fn hear(caller: &mut TcpStream, time: Instant) -> Option<[u8; 16]> {
     let (mut words, patience) = ([0; _], time.saturating_duration_since(now()));
     caller.set_read_timeout(Some(patience)).or_else(|_| caller.set_nonblocking(true)).ok()?;
     (caller.read(&mut words).ok()? == words.len()).then_some(words)
-}
-
-/// The signal by which a node says that it has ended.
-pub fn has_ended() -> libc::c_int {
-    libc::SIGRTMAX()
-}
-
-/// The one by which the kernel says so.
-fn died() -> libc::c_int {
-    libc::SIGRTMAX() - 1
-}
-
-/// Takes one of these blocked `signals`, if it comes within `limit`.
-fn await_signal(signals: &[libc::c_int], limit: Duration) -> Option<libc::c_int> {
-    let limit = libc::timespec { tv_sec: limit.as_secs() as _, tv_nsec: limit.subsec_nanos() as _ };
-    // SAFETY: plain system calls on memory of this frame.
-    unsafe {
-        let mut awaited: libc::sigset_t = mem::zeroed();
-        signals.iter().for_each(|signal| _ = libc::sigaddset(&mut awaited, *signal));
-        Some(libc::sigtimedwait(&awaited, ptr::null_mut(), &limit)).filter(|signal| *signal > 0)
-    }
 }

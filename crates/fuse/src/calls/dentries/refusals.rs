@@ -87,9 +87,10 @@ impl Adapter {
             return Ok(true);
         }
         reached("a rename was kept from being judged by two moments");
-        // If this may be the target, its absence does not show that the call has lost its file.
-        let aim = (!are_alike).then(|| (source.clone(), None));
-        self.expect_second_try(request, source.0, aim, file.is_directory());
+        // If this may be the target, its absence does not show that the call has lost its file. Nor does a guess at the source
+        // justify the move of a directory without the turn.
+        let aim = (!are_alike && !file.is_directory()).then(|| (source.clone(), None));
+        self.expect_second_try(request, source.0, aim);
         Err(match are_alike {
             true => self.retries.send_back(request, target, std::iter::empty()),
             false => self.second_try([source, target], request),
