@@ -10,13 +10,15 @@ Its successor refused the volume, and every call on that mount waited without en
 **Fix** (`fs/src/admin/features.rs`). Before a feature is announced that shuts a release out, the command waits for each mount with `--rejoin` that has lost its node, and judges its successor.
 If none comes in about 15 s, it names the mount and changes nothing. A minute after the recovery the mount no longer counts. That is the time for which its deleted files are kept.
 
+The first draft also counted nodes that `fsck` had just recovered, however long ago they had died. `tests/formats` failed on that. Those no longer count.
+
 | Also thought of | Why not |
 |---|---|
 | Keep the last tenant's versions in its slot | 0.2.0 takes a sector with a further field for damage, and may be the recoverer. |
 | Refuse for as long as such a slot is empty | A machine that is gone for good would bar every later feature, unless a new command cleared its slot. |
 | Wait the minute out, and go on | It strands the mount whenever its machine is woken only after the command. |
 
-**Cost.** For a minute after any mount with `--rejoin` has died for good, of whichever release, the command fails and must be run again.
+**Cost.** For a minute after any mount with `--rejoin` has died for good, of whichever release, the command fails and must be run again. After a blackout that minute begins with the first mount, unless `fsck` came first.
 
 ## What is left
 

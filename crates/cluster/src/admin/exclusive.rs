@@ -23,7 +23,7 @@ use crate::recovery::fence::{fence, fence_all_but};
 use crate::recovery::recover;
 use crate::{Replay, Result, Timing};
 
-const NAME: &str = "fsck";
+pub(super) const NAME: &str = "fsck";
 
 /// The volume, with everyone else fenced or kept out. Dropping it is like dying with it.
 pub struct Exclusive {

@@ -68,6 +68,7 @@ pub struct SlotStatus {
     /// The last of those.
     pub last_recovery: Option<Recovery>,
     /// Whether its tenant, or its last one, has died with `--rejoin`, and no successor has taken the slot.
+    /// None is awaited once `fsck` has recovered it, since that is run on a volume that is unmounted everywhere.
     #[serde(skip)]
     pub awaits_successor: bool,
 }
@@ -171,7 +172,9 @@ fn describe(
 ) -> SlotStatus {
     let is_damaged = control.is_none();
     let control = control.unwrap_or_default();
-    let awaits_successor = control.tenant.as_ref().is_none_or(|tenant| tenant.fenced)
+    let is_after_fsck =
+        control.last_recovery.as_ref().is_some_and(|it| it.recoverer == super::exclusive::NAME);
+    let awaits_successor = control.tenant.as_ref().map_or(!is_after_fsck, |tenant| tenant.fenced)
         && may_await_successor(&control, control.traits, false);
     let Control { generation, name, tenant, recoveries, last_recovery, .. } = control;
     let state = match (&tenant, roster.state(NodeId { slot, generation })) {
