@@ -1,7 +1,7 @@
 # The turns on the real LIO
 
 Runs by a developer (a model) of the tests' build, on Debian's LIO of Linux 6.1.197 and 6.12.124 in emulated guests. Each was made once, on four cores of an overloaded machine, so trust the counts and not the times.
-**No slot was shared and no synced file was lost. Sixteen nodes did not get their twenty rounds:** both runs had to give the machine back first.
+**No slot was shared and no synced file was lost. Sixteen nodes got their twenty rounds only in [a second series](#again-at-2d18e68b):** the first had to give the machine back.
 
 ## Starting together
 
@@ -37,6 +37,30 @@ The first three ran before the resets were taken out. Two more need no guest:
 
 The eight tests of `scripts/test-against-lio` that use LIO passed. Its last step, which tries the FUSE of Linux 6.1, was **not run**.
 
+## Again, at 2d18e68b
+
+A developer (a model) made up for what was cut short, with the release build, on three cores of a busy machine. Each run was made once.
+The rounds were as above, by a new script. The `mkfs` of 0.2.0 had made each volume, and so spoiled its target.
+
+| LIO | Nodes | Rounds | Joins | Shared | Files lost | `fsck` | Until all had mounted |
+|---|---|---|---|---|---|---|---|
+| 6.1 | 16 | 20 | 302 | 0 | 0 of 2,288 | Clean | 5 to 12 s |
+| 6.12 | 16 | 20 | 301 | 0 | 0 of 2,308 | Clean | 6 to 10 s |
+
+No bystander ended, and no job hung. The reviewer's reproducers ran unchanged, so on targets that were **not spoiled**:
+
+| What it tries | 6.1 | 6.12 |
+|---|---|---|
+| Two nodes take one slot | Not seen: 960 files kept | The same |
+| A late write behind 720 registrations | No verdict: the mount is refused, as is meant | No verdict |
+| Half a login, of a read session | No verdict: none is opened | No verdict |
+| Sixteen idle nodes use up LIO | Not seen: a save takes 69 ms, at 15 ms a write | Not seen: 68 ms |
+
+- A full queue: not seen in two runs, with no suspicion and with one, and no void lease.
+- A full link: not seen. All 24 files were saved in 20 s, and no path was given up.
+
+Every step of `scripts/test-against-lio` passed: the eight tests on LIO, and **all 52 on the FUSE of Linux 6.1**. They were started in two parts, with test programs that were built beforehand from a tree some commits after 03adc536.
+
 ## On the stand-in
 
 - At 0.4 s a read or write, three nodes that started together struck no flag in two runs. They had mounted after 30 s in one, and not after 40 s in the other. Before, they struck four and took 53 s.
@@ -51,4 +75,4 @@ The eight tests of `scripts/test-against-lio` that use LIO passed. Its last step
 | A write's residual is not read | [Fixed](../bugs/a-short-write-passed-for-a-whole-one.md) |
 | 1,024 neighbours on one subnet | The manual says what to raise. Not tried. |
 
-The [rare bugs](../../tests/known-bugs/rare.md) of other arrays, full thin disks and bad sectors were **not worked on**. The nearest to a fix is [that dropped writes use up the spares](../bugs/the-table-and-its-copies-share-a-block.md).
+The [rare bugs](../../tests/known-bugs/rare.md) of other arrays, full thin disks and bad sectors are **still open**, but for one: [dropped writes no longer use up the spares](../bugs/the-table-and-its-copies-share-a-block.md).
