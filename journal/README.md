@@ -215,6 +215,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [Upgrades and the operator's tools at `0ffce882`](checks/upgrades-and-tools-at-0ffce882.md)
 - [Upgrades and the operator's tools at `2d18e68b`](checks/upgrades-and-tools-at-2d18e68b.md)
 - [Linux's own clients, and real programs, at `2d18e68b`](checks/clients-and-programs-at-2d18e68b.md)
+- [A tester on the fixes at `03adc536`](checks/a-tester-on-the-fixes-at-03adc536.md)
 - [Where the time goes, on one LUN](checks/where-the-time-goes-on-one-lun.md)
 - [The fixes of the trash and of the gateways, at 2e2ccc74](checks/a-tester-on-the-trash-and-the-gateways.md)
 - [A tester on the turns on LIO](checks/a-tester-on-the-turns-on-lio.md)
@@ -234,6 +235,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 [The known issues](../docs/known-issues.md), [the rare bugs](../tests/known-bugs/rare.md) or the entry itself says what is left of each.
 
+- [A successor gave a directory before it was listed there](bugs/a-successor-gave-a-directory-before-it-was-listed.md)
 - [Renames of directories queue for one turn](bugs/renames-of-directories-queue-for-one-turn.md)
 - [Overload outlasts the verdict](bugs/overload-outlasts-the-verdict.md)
 - [What was unreadable was taken for corrupt](bugs/unreadable-was-taken-for-corrupt.md)
@@ -258,7 +260,6 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Calls went by the dentry of a directory that another node had removed](bugs/calls-went-by-a-removed-directorys-dentry.md)
 - [A user could take a dead stand-in disk's port](bugs/disk-does-not-prove-itself.md)
 - [After a blackout with a full table of registrations, nothing could mount](bugs/full-table-of-registrations-locks-everybody-out.md)
-- [Ganesha left a read unanswered](bugs/ganesha-left-a-read-unanswered.md)
 - [Ganesha acted as root for its clients](bugs/ganesha-acted-as-root.md)
 - [`getcwd` below a moved directory shows the old path while a parent is busy](bugs/getcwd-below-a-moved-directory-shows-the-old-path.md)
 - [A pause of a whole machine killed jobs that only read](bugs/a-pause-killed-readers.md)
@@ -375,6 +376,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [The manual's restore of a damaged file did nothing](bugs/the-manuals-restore-did-nothing.md)
 - [Bytes that `sendfile` had sent turned into zeros](bugs/sent-bytes-turned-into-zeros.md)
 - [Over SMB, every file dated from 1970](bugs/samba-showed-wrong-times.md)
+- [Ganesha left a read unanswered](bugs/ganesha-left-a-read-unanswered.md)
 - [An SMB delete took a later render](bugs/an-smb-delete-took-a-later-render.md)
 - [A save over SMB lost both versions](bugs/a-save-over-smb-lost-both-versions.md)
 - [A workstation's lock did not keep jobs out](bugs/a-workstations-lock-missed-jobs.md)

@@ -5,10 +5,14 @@ Usage: as for publishing.py
 
 import fcntl
 import os
+import socket
+import struct
+import time
+from concurrent.futures import ThreadPoolExecutor
 from ctypes import c_uint64
 from functools import partial
 
-from clients import Nfs
+from clients import BareNfs, Nfs
 from publishing import name, node, put, refusal, server, shown
 from single_requests import SmbRequests
 
@@ -87,6 +91,27 @@ def gets_no_old_handle():
     client.write(client.begin("scene", client.CHANGE)[0], b"new")
 
 
+def dates_nothing():
+    """A close, or a flush, comes after what a job has done to the file's time."""
+    client, path, early, late = SmbRequests(), node / "scene", 1_600_000_000, 1_700_000_000
+    date = struct.pack("<16xQ16x", (early + 11_644_473_600) * 10**7)
+    steps = {
+        "write": lambda: client.write(file, b"new"),
+        "date": lambda: client.set(file, 4, date),
+        "flush": lambda: client.call(client.FLUSH, struct.pack("<H6x16s", 24, file)),
+        "job": lambda: os.utime(path, (late, late)),
+    }
+    cases = {"write job": late, "write job flush": late, "write date job": late}
+    for case, moment in (cases | {"write date": early, "date write": early}).items():
+        put(scene="old")
+        os.chown(path, 7000, 7000)
+        file = client.begin("scene", client.CHANGE)[0]
+        for step in case.split():
+            steps[step]()
+        client.close(file)
+        assert path.stat().st_mtime == moment, case
+
+
 def meets_flocks():
     put(counter="0")
     if is_nfs := server.startswith("nfs"):
@@ -132,6 +157,20 @@ def shares_a_lock():
     assert not is_free("database", fcntl.lockf)
 
 
+def reads_unopened():
+    """Ganesha opens the file by itself for such reads, and tries to close it every second."""
+    (node / "plate").write_bytes(b"7" * (1 << 20))
+    socket.setdefaulttimeout(30)
+    client = BareNfs()
+    file, end = client.open("plate"), time.monotonic() + 3
+
+    def read(_):
+        while time.monotonic() < end:
+            assert client.read(file) == b"7" * (1 << 19)
+
+    list(ThreadPoolExecutor(4).map(read, range(4)))
+
+
 def writes_after_its_unlock():
     """Linux 6.12 keeps the write in its cache until then."""
     put(counter="0")
@@ -144,6 +183,17 @@ def writes_after_its_unlock():
         os.write(job.fileno(), b"7")
     refusal(client.write, file, b"1")
     assert shown() == {"counter": "7"}, "it has overwritten the job's work"
+
+
+def loses_its_flock():
+    """Linux lets two programs share a handle, and unlocks that when the one without a lock closes the file."""
+    put(counter="0")
+    client = SmbRequests()
+    file = client.begin("counter", client.CHANGE)[0]
+    client.lock(file, client.EXCLUSIVE)
+    client.process += 1
+    client.lock(file, client.UNLOCKED)
+    assert not is_free("counter"), "a job has the lock too"
 
 
 globals()[name]()
