@@ -281,6 +281,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A script went on after its step had lost something](bugs/a-script-outlived-its-steps-loss.md)
 - [A refused change barred its job at a takeover](bugs/a-refusal-barred-its-job.md)
 - [Exchanged files showed as deleted after a takeover](bugs/an-exchange-was-recorded-twice.md)
+- [A removed file was linked again after a takeover](bugs/a-removed-file-was-linked-again.md)
 - [A successor sent a rename back a second time](bugs/a-successor-forgot-a-second-trys-target.md)
 - [A thin disk stays full for a minute after a takeover](bugs/a-thin-disk-stays-full-after-a-takeover.md)
 - [A bit that is flipped on the way slows a recovery](bugs/a-flipped-heartbeat-slows-a-recovery.md)

@@ -30,6 +30,6 @@ The first test killed a node ever later in an overwrite of 1 MiB, and passed eve
 
 ## What is left
 
-- **Without [a margin](../decisions/overwrites-out-of-place.md#full-volumes), a write on a full volume goes in place,** with both faults. A node has none if it was mounted when no node had space to spare, or once its files' trees have used it up. On a volume of under 1 GiB for each node it is less than 2 MiB.
+- **Without [a margin](../decisions/overwrites-out-of-place.md#full-volumes), a write on a full volume goes in place,** with both faults. A node has none if it has been mounted on a full volume, or has come back to one after over 2 s, or once its files' trees have used it up. On a volume of under 1 GiB for each node it is less than 2 MiB.
 - So it does while a thin disk has no storage left.
 - A write over dozens of extents takes several transactions. If the journal has no room for them in one commit, and the node dies between two, the first part shows.

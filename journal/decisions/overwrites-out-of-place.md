@@ -30,9 +30,10 @@ A node that rejoins keeps a *margin* of up to 2 MiB (`space/margin.rs`). It is o
 Overwrites take turns at it, a checkpoint each if they are large. All margins together are at most 0.2% of the volume, within the 0.5% at which it may count as full. `df` shows them as free.
 The simulator's campaign allows only 8 free blocks at an `ENOSPC`, and failed while every node that rejoins kept one. Its nodes keep no notes, so they now have no margin, and it does not cover that. `receipts.rs` checks the bound.
 
-Another node adopts a dead one's pool, margin and all. So a successor that finds no space nearby calls some in, for 1 s at most and never beside a silent node.
+The first form filled the margin only now and then, and passed by luck: a successor's overwrites took its blocks as spare ones, and a round called in the rest. Now every reservation that ends fills it.
+A tester (a model) found that overwrites of a shared file stalled for 1 s again and again. A call that had the margin, and then needed more, waited for itself. It now gives its loan back first.
 
-The first form filled the margin only now and then, and passed by luck. A successor's overwrites took its blocks as spare ones, and a round then called in the rest. Now every reservation that ends fills it, and one overwrite at a time asks the others.
+Another node adopts a dead one's pool after 2 s, margin and all. I first had the successor call in space for it. But such a round can free the deleted files that are kept for an absent node, as the same tester showed, so that was taken out.
 
 | Not built | Why |
 |---|---|

@@ -286,6 +286,21 @@ fd = os.open('big', os.O_WRONLY); volume = os.statvfs('.')";
 }
 
 #[test]
+fn an_unnamed_file_that_has_had_a_name_gets_no_other_after_a_takeover() {
+    let rig = Rig::new(&[]);
+    let job = rig.job(
+        "fd, here = os.open('.', os.O_TMPFILE | os.O_RDWR), os.open('.', os.O_RDONLY)
+link = lambda name: os.link(f'/proc/self/fd/{fd}', name, dst_dir_fd=here, follow_symlinks=True)
+link('first'); pause(); attempt('link', lambda: link('second'))",
+    );
+    rig.shell("rm 1/first");
+    rig.replace_node(Fault::Kill, || {});
+    job.go("half");
+    job.expect(&["link: ENOENT"]);
+    rig.finish();
+}
+
+#[test]
 fn an_attribute_or_an_unnamed_file_is_made_once_whether_or_not_it_had_landed() {
     for step in [BEFORE_COMMIT, AFTER_COMMIT] {
         let rig = Rig::new(&[]);

@@ -6,7 +6,6 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use allmend_env::Instant;
 use tokio::sync::Mutex;
 
 use super::{Allocator, Pool};
@@ -21,14 +20,12 @@ const SHARE: u64 = 512;
 pub(super) struct Margin {
     /// The pool counts these as reserved.
     pub blocks: Cell<u64>,
-    pub is_kept: Cell<bool>,
+    is_kept: Cell<bool>,
     target_blocks: Cell<u64>,
     /// Each reservation that has some of it has a copy of this.
     pub loan: Rc<()>,
     /// Held by the call that is next to have some.
     pub turn: Mutex<()>,
-    /// Until when other nodes are not asked to make up for it.
-    pub resting_until: Cell<Instant>,
 }
 
 impl Margin {

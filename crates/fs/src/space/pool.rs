@@ -8,7 +8,7 @@
 //! A block of *data* stays in quarantine until a checkpoint has passed its freeing. If the journal were damaged before
 //! that, a repair would give the file its old map back, and nothing in such a block says whose bytes it holds.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
@@ -271,7 +271,7 @@ pub(crate) struct Reservation {
     /// What [`Reservation::wish_for`] has asked for in vain. `None` once the call has given up its wishes.
     pub(super) wished_blocks: Cell<Option<u64>>,
     /// Set if some of it has come from the [`Margin`].
-    loan: OnceCell<Rc<()>>,
+    loan: RefCell<Option<Rc<()>>>,
 }
 
 /// Whether a call uses space for something that it could do without.
@@ -291,7 +291,7 @@ impl Reservation {
             refused_blocks: Cell::new(0),
             extras: Cell::new(Extras::None),
             wished_blocks: Cell::new(Some(0)),
-            loan: OnceCell::new(),
+            loan: RefCell::default(),
         }
     }
 
@@ -346,9 +346,17 @@ impl Reservation {
         if lacking > 0 {
             env::reached("a wish was met from the margin");
             self.pool.resize_margin(left);
-            _ = self.loan.set(margin.loan.clone());
+            self.loan.replace(Some(margin.loan.clone()));
         }
         self.try_ensure(blocks)
+    }
+
+    /// Empties it if some of it has come from the margin.
+    pub(super) fn end_loan(&self) {
+        if self.loan.take().is_some() {
+            self.resize(0);
+            self.pool.fill_margin();
+        }
     }
 
     /// Brings it as near to `blocks` as the pool allows.
@@ -367,7 +375,7 @@ impl Reservation {
     pub fn transfer(&self, blocks: u64, other: &Self) {
         self.resize(self.blocks.get() - blocks);
         other.resize(other.blocks.get() + blocks);
-        self.loan.get().inspect(|loan| _ = other.loan.set(Rc::clone(loan)));
+        self.loan.borrow().iter().for_each(|loan| _ = other.loan.replace(Some(loan.clone())));
     }
 
     /// Claims a block for metadata. It comes from the back of an extent, leaving the front to a

@@ -139,7 +139,7 @@ impl Allocator {
         }
     }
 
-    pub(super) async fn wait_for_space(&self, blocks: u64) -> Result<Reservation> {
+    async fn wait_for_space(&self, blocks: u64) -> Result<Reservation> {
         tokio::select! {
             biased;
             answer = self.pool.waiters.join(blocks) => answer.unwrap_or(Err(Error::Stopped)),

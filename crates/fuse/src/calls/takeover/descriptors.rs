@@ -235,6 +235,12 @@ impl Succession {
 }
 
 impl Adapter {
+    /// Notes that the file of `inode` has had a name, so that no successor lets it be linked once it has lost that.
+    pub(in crate::calls) fn record_first_link(&self, inode: &Inode) {
+        let descriptors = self.succession.get().into_iter().flat_map(|it| it.descriptors_of(inode));
+        descriptors.for_each(|Descriptor(record)| record.set(FLAGS, record.get(FLAGS) & !IS_UNNAMED));
+    }
+
     /// Brings the [`RingRecord`] of the descriptor `handle` up to date.
     pub(in crate::calls) fn record_ring_use(&self, handle: u64) {
         let descriptor = self.succession.get().and_then(|it| it.descriptors.borrow().get(&handle).copied());
