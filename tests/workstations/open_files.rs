@@ -36,6 +36,11 @@ fn after_a_cut_linuxs_smb_client_is_not_led_to_open_its_files_afresh() {
 }
 
 #[test]
+fn an_smb_close_leaves_a_file_the_time_that_a_job_has_given_it() {
+    expect(Gateway::samba, "dates_nothing");
+}
+
+#[test]
 fn an_nfs_clients_flock_and_a_jobs_exclude_each_other() {
     expect(Gateway::ganesha, "meets_flocks");
 }
@@ -51,8 +56,25 @@ fn each_handle_of_an_smb_client_has_its_own_read_lock() {
 }
 
 #[test]
+fn each_nfs_read_is_answered_while_the_server_tries_to_close_its_file() {
+    let rig = rig();
+    std::fs::write(rig.dir().join("slow_reaper.c"), include_str!("slow_reaper.c")).unwrap();
+    let library = rig.dir().join("slow_reaper").display().to_string();
+    rig.shell(&format!("cc -D_GNU_SOURCE -shared -fPIC -o {library}.so {library}.c"));
+    let gateway = Gateway::ganesha_with(&rig, 0, &format!("LD_PRELOAD={library}.so"));
+    rig.run_command(script_command(&rig, &gateway, "open_files.py", "reads_unopened")).expect_success();
+}
+
+#[test]
 fn an_smb_write_that_its_unlock_has_overtaken_spares_a_jobs_work() {
     allmend_env::known_bug("linuxs-smb-client-unlocks-too-soon", "it has overwritten", || {
         expect(Gateway::samba, "writes_after_its_unlock")
+    });
+}
+
+#[test]
+fn an_smb_clients_flock_outlasts_another_programs_close() {
+    allmend_env::known_bug("linuxs-smb-client-unlocks-too-soon", "a job has the lock too", || {
+        expect(Gateway::samba, "loses_its_flock")
     });
 }
