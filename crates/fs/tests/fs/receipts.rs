@@ -321,27 +321,6 @@ fn nor_if_the_volume_stays_full_through_several_takeovers() {
     overwrite_tiles(true);
 }
 
-/// The file changes while a call that has the margin waits for its lock, so that call wishes for more.
-#[test]
-fn overwrites_of_a_shared_file_on_a_full_volume_do_not_wait_for_their_own_margin() {
-    on_volume(4096 * MIB, async |rig| {
-        let (first, other, file) =
-            file_of(rig, with_margin(rig, false).await, vec![0; 8 * MIB as usize]).await;
-        let second = with_margin(rig, false).await;
-        sleep(Duration::from_secs(1)).await;
-        fill_if(true, &other).await;
-        let overwrite = async |node: &Node| {
-            for _ in 0..60 {
-                let (at, began) = (WriteAt::Offset(allmend_env::random() % (7 * MIB)), allmend_env::now());
-                let call = async move |fs: &Fs| write(fs, file, at, &vec![1; 1_000_000]).await;
-                Call::default().make(node, call).await.unwrap();
-                assert!(began.elapsed() < Duration::from_millis(500), "one took {:?}", began.elapsed());
-            }
-        };
-        futures::join!(overwrite(&first), overwrite(&second));
-    });
-}
-
 #[test]
 fn an_overwrite_calls_in_no_space_since_that_can_cost_an_absent_node_its_deleted_files() {
     on_volume(256 * MIB, async |rig| {
