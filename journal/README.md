@@ -215,6 +215,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [Upgrades and the operator's tools at `0ffce882`](checks/upgrades-and-tools-at-0ffce882.md)
 - [Upgrades and the operator's tools at `2d18e68b`](checks/upgrades-and-tools-at-2d18e68b.md)
 - [Linux's own clients, and real programs, at `2d18e68b`](checks/clients-and-programs-at-2d18e68b.md)
+- [The fixes of the watchdog and of the gateways, after `2d18e68b`](checks/a-tester-on-the-watchdog-and-the-gateways.md)
 - [Where the time goes, on one LUN](checks/where-the-time-goes-on-one-lun.md)
 - [The fixes of the trash and of the gateways, at 2e2ccc74](checks/a-tester-on-the-trash-and-the-gateways.md)
 - [A tester on the turns on LIO](checks/a-tester-on-the-turns-on-lio.md)
