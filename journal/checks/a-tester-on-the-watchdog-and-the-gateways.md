@@ -1,6 +1,6 @@
 # The fixes of the watchdog and of the gateways, after `2d18e68b`
 
-A tester (a model) read the changes up to `8303ef76`, and the gateways' up to `0893a5ba`. The trials took 15 minutes, with release builds and two to four nodes on a busy machine.
+A tester (a model) read the changes up to `8303ef76`, and the gateways' up to `b4761993`. The trials took 15 minutes, with release builds and two to four nodes on a busy machine.
 The workstation was an emulated guest with Linux 6.12. The scripts are not in the repository.
 
 ## Finds
