@@ -135,6 +135,10 @@ impl<'a> Changes<'a> {
                 Some(_) => {}
             }
         }
+        // The client has seen that this one was ended by its mount's death, and not by the size.
+        if matches!(read.call, Call::ReadFirst { .. }) {
+            return None;
+        }
         let due = self.least_length(read);
         (pieces.len() < due).then(|| (freshness, format!("ends before piece {due}")))
     }

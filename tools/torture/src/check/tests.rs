@@ -482,6 +482,19 @@ fn a_cached_read_beside_an_append_has_every_earlier_one() {
 }
 
 #[test]
+fn the_part_that_a_dying_mount_returned_beside_an_append_need_not_be_all() {
+    let story = on(FILE).at(0, 0, Append(3), Done).at(0, 5, Truncate { pieces: 0 }, Done);
+    let story = story.at(0, 10, Append(4), Done).at(0, 15, Append(5), Done);
+    let story = story.at(2, 20, READ, Pieces(vec![4, 5])).during(0, 30, 600, Append(6), Done);
+    let read = |call, piece| story.during(1, 40, 50, call, Pieces(vec![piece])).crash(1, 45, 500);
+    let first = ReadFirst { via: Via::CachedOpen, pieces: 1 };
+    read(first, 4).keeps(FreshOpen);
+    read(first, 3).breaks(FreshOpen);
+    read(first, 0).breaks(NoUnwritten);
+    read(Read(Via::CachedOpen), 4).breaks(FreshOpen);
+}
+
+#[test]
 fn a_cached_read_beside_a_save_may_mix_both_versions_and_no_other() {
     let emptied = Truncate { pieces: 0 };
     let story = on(FILE).at(0, 0, Append(3), Done).at(0, 5, emptied, Done);
