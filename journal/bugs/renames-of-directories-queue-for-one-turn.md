@@ -42,7 +42,7 @@ But all that have been refused a pledge share one queue, related or not. Whoever
 
 `torture`'s ring of four directories keeps that queue busy, and with 64 nodes failing [a wait took 13 s](../decisions/renames-go-by-pledges.md#runs).
 
-In that run one fresh open of 271,008 missed a completed write: "Grown(1) ends before piece 11". Its logs were not kept, and it was not traced. The four wrong errors on dying nodes came in none of five runs, and were not traced either.
+In that run one fresh open of 271,008 missed a completed write: "Grown(1) ends before piece 11". Its logs were not kept, but [a known short read and a gap in the checker](torture-wanted-all-of-a-read-cut-short.md) give the same line. The four wrong errors on dying nodes came in none of five runs, and were not traced.
 
 Of 8,000 seeds of `--syscalls` from 88000000, one had a rename say `ESTALE` (88003464). A lookup had sent it back for another directory's name, which it took for the source. In 88001679 a name was absent on a node whose `link` of it had been seen elsewhere.
 
