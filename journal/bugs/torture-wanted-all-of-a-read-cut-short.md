@@ -23,6 +23,11 @@ For these, 19 of 20 visits went to two logs, and most reads were cached ones thr
 All six reports named Grown(1), and a `ReadFirst` on the node that had just been killed. Both records pass the fixed checker.
 So the sleeping watchdog and the spared size notifications, which were suspected, are not needed for this line. The first report cannot be judged again, so that it had this cause is an inference.
 
+The first run's command was repeated once, on a machine with a load average of 86 to 219. None of its 212,894 fresh opens broke the promise, but it failed by two others:
+
+- Ten calls hung, for up to 52 s. The three that the report quotes were renames. They were not traced.
+- A probe's step was answered on a fenced node. It is the stranger's `fchmod` in `former_owner`, whose `EPERM` the script counts as an answer. [An earlier hour](../checks/torture-after-4eb8f01.md) had suspected that step.
+
 ## Fix
 
 The checker demands no length of a `ReadFirst`. It judges each piece as before, and any other read that ends early still breaks the promise.
