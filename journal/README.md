@@ -380,6 +380,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Ganesha left a read unanswered](bugs/ganesha-left-a-read-unanswered.md)
 - [An SMB delete took a later render](bugs/an-smb-delete-took-a-later-render.md)
 - [A save over SMB lost both versions](bugs/a-save-over-smb-lost-both-versions.md)
+- [A save over SMB read back the old version](bugs/a-save-over-smb-read-back-the-old-version.md)
 - [A workstation's lock did not keep jobs out](bugs/a-workstations-lock-missed-jobs.md)
 - [The node knew only the mount that it had made](bugs/mounts-of-containers-were-not-found.md)
 - [Everybody waited for a whole sweep](bugs/everybody-waited-for-a-whole-sweep.md)

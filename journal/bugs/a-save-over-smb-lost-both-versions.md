@@ -8,6 +8,7 @@
 That unlink [was only pending](an-smb-delete-took-a-later-render.md), so the second try failed too, and the program removed its temporary file.
 
 **Fix.** No setting bears on it, and the node sees no request. [The module](../decisions/gateway-modules.md) lets the rename through, in one step, unless a handle of that connection does not share deletion.
+At first the workstation then [read back the old version](a-save-over-smb-read-back-the-old-version.md).
 
 ## Any denied rename deleted its target
 

@@ -14,10 +14,10 @@ from functools import partial
 
 from clients import BareNfs, Nfs
 from publishing import name, node, put, refusal, server, shown
-from single_requests import SmbRequests
+from single_requests import DELETES_AT_CLOSE, SmbRequests
 
 ACCESS_DENIED, NOT_FOUND, COLLISION = 0xC0000022, 0xC0000034, 0xC0000035
-DELETES_AT_CLOSE = 0x1000
+ALL_ABOUT_IT, ITS_SIZE, READ_AS_WINDOWS = 18, 20, 0x120089
 
 
 def is_free(name, call=fcntl.flock, mode=fcntl.LOCK_EX):
@@ -68,6 +68,40 @@ def saves_onto_an_open_file():
     client.close(guard)
     assert client.replace("part", "scene") == 0
     assert shown() == {"scene": "new"}
+
+
+def is_not_shown_its_old_version():
+    """Linux would use the old handle for the name's next lookup, and for the next program that opens it."""
+    client = SmbRequests()
+    for deletes in (False, True):
+        put(scene="old", part="new")
+        old = client.begin("scene", client.CHANGE)[0]
+        if deletes:
+            assert client.unlink("scene") == 0
+            # So far it is a scratch file.
+            client.write(old, b"own")
+            client.query(old, ALL_ABOUT_IT)
+            assert client.read(old) == b"own"
+        assert client.replace("part", "scene") == 0
+        assert refusal(client.query, old, ALL_ABOUT_IT), "the name has the old file's attributes"
+        assert refusal(client.read, old), "the name has the old file's bytes"
+        assert refusal(client.write, old, b"lost") and refusal(client.set, old, ITS_SIZE, bytes(8))
+        client.close(old)
+        new = client.begin("scene", client.READ)[0]
+        client.query(new, ALL_ABOUT_IT)
+        assert client.read(new) == b"new"
+        client.close(new)
+
+
+def is_not_shown_what_a_job_has_replaced():
+    put(scene="old", part="new")
+    client = SmbRequests()
+    linuxs, others = (client.begin("scene", rights)[0] for rights in (client.READ, READ_AS_WINDOWS))
+    client.query(linuxs, ALL_ABOUT_IT)
+    os.rename(node / "part", node / "scene")
+    assert refusal(client.query, linuxs, ALL_ABOUT_IT), "the name has the old file's attributes"
+    client.query(others, ALL_ABOUT_IT)
+    assert client.read(linuxs) == client.read(others) == b"old"
 
 
 def is_refused_a_rename():

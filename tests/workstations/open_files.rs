@@ -26,6 +26,16 @@ fn an_smb_client_saves_onto_a_file_that_it_has_open_unless_that_handle_forbids_i
 }
 
 #[test]
+fn after_its_own_save_linuxs_smb_client_is_not_shown_the_old_version() {
+    expect(Gateway::samba, "is_not_shown_its_old_version");
+}
+
+#[test]
+fn after_a_jobs_save_linuxs_smb_client_is_not_shown_the_old_version() {
+    expect(Gateway::samba, "is_not_shown_what_a_job_has_replaced");
+}
+
+#[test]
 fn a_refused_rename_does_not_make_linuxs_smb_client_delete_the_target() {
     expect(Gateway::samba, "is_refused_a_rename");
 }

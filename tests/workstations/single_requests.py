@@ -5,9 +5,13 @@ import struct
 
 from clients import BareNfs, SmbLock, opaque, words
 
+DELETES_AT_CLOSE = 0x1000
+# Stands for the handle that an earlier request of the same message has opened.
+OPENED = b"\xff" * 16
+
 
 class SmbRequests(SmbLock):
-    FLUSH, QUERY_DIRECTORY, QUERY_INFO, SET_INFO = 7, 14, 16, 17
+    FLUSH, READ_BYTES, QUERY_DIRECTORY, QUERY_INFO, SET_INFO = 7, 8, 14, 16, 17
     READ, CHANGE, DELETE = 0x80000000, 0xC0000000, 0x10000
     SHARED, EXCLUSIVE, UNLOCKED = 0x11, 0x12, 0x4
 
@@ -60,20 +64,25 @@ class SmbRequests(SmbLock):
     def move(self, file, path, replaces=False):
         self.set(file, 10, destination(path, replaces))
 
+    def read(self, file):
+        return self.call(self.READ_BYTES, struct.pack("<H2xI8x16s17x", 49, 4096, file))[16:]
+
     def replace(self, old, new):
-        """Opens, renames and closes in one message, as Linux does. Returns the first status that is an error."""
-        opened, related = b"\xff" * 16, 4
-        opening, moving = self.opening(old, self.DELETE), padded(setting(opened, 10, destination(new, True)))
-        self.send(
-            self.header(self.CREATE, 0, 64 + len(opening))
-            + opening
-            + self.header(self.SET_INFO, related, 64 + len(moving))
-            + moving
-            + self.header(self.CLOSE, related)
-            + struct.pack("<H6x16s", 24, opened)
-        )
+        """Opens, renames and closes in one message, as Linux does."""
+        return self.chain(self.opening(old, self.DELETE), setting(OPENED, 10, destination(new, True)))
+
+    def unlink(self, path):
+        """As Linux does."""
+        return self.chain(self.opening(path, self.DELETE, options=DELETES_AT_CLOSE))
+
+    def chain(self, opening, *settings):
+        """Sends these and a close in one message. Returns the first status that is an error."""
+        message, related = self.header(self.CREATE, 0, 64 + len(opening)) + opening, 4
+        for body in map(padded, settings):
+            message += self.header(self.SET_INFO, related, 64 + len(body)) + body
+        self.send(message + self.header(self.CLOSE, related) + struct.pack("<H6x16s", 24, OPENED))
         statuses, reply = [], b""
-        while len(statuses) < 3:
+        while len(statuses) < 2 + len(settings):
             reply = reply or self.line.read(*struct.unpack(">I", self.line.read(4)))
             status, length = struct.unpack_from("<8xI8xI", reply)
             statuses += [status] * (status != self.PENDING)

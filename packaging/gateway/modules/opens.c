@@ -12,10 +12,13 @@
 #include <stdint.h>
 
 #include "marks.h"
+#include "orphans.h"
 #include "rebind.h"
 
 #define SHARES_DELETION 4
 #define MAY_DELETE 0x10000
+// Linux's client asks for these. Others spell their rights out.
+#define GENERIC_READ_OR_WRITE 0xC0000000
 #define DELETES_AT_CLOSE 0x1000
 
 #define STATUS_ACCESS_DENIED 0xC0000022
@@ -48,6 +51,7 @@ void forget_open(const void *file)
     set_mark(&deleting, (uintptr_t)file, false);
     set_mark(&guarding, (uintptr_t)file, false);
     set_mark(&moving, (uintptr_t)file, false);
+    forget_orphan(file);
 }
 
 static uint32_t as_final(uint32_t status)
@@ -60,14 +64,28 @@ uint32_t status_of_rename(const void *file, uint32_t status)
     return is_marked(&moving, (uintptr_t)file) ? as_final(status) : status;
 }
 
-// Linux's client sends an open with only the right to delete, the rename and the close all at once.
+// Takes `file` and the client's older handles of the same file.
+static void orphan_from(void *file)
+{
+    for (; file; file = next_open(file, true))
+        note_orphan(file);
+}
+
+// Linux's client sends an open with only the right to delete, the rename and the close all at once. Its delete is
+// an open and a close in one message.
 static uint32_t our_create(void *layer, void *request, void *dir, void *name, uint32_t rights, uint32_t shared, uint32_t how, uint32_t options,
                            uint32_t attributes, uint32_t oplock, void *lease, uint64_t size, uint32_t flags, void *acl, void *extended,
                            void **file, void *outcome, void *extras, void *answers)
 {
     uint32_t status = their_create(layer, request, dir, name, rights, shared, how, options, attributes, oplock, lease, size, flags, acl,
                                    extended, file, outcome, extras, answers);
-    if (!request || rights != MAY_DELETE || options & DELETES_AT_CLOSE || !is_opening_in_chain())
+    if (request && status == 0 && rights & GENERIC_READ_OR_WRITE)
+        note_linuxs(*file);
+    if (!request || !is_opening_in_chain())
+        return status;
+    if (status == 0 && options & DELETES_AT_CLOSE)
+        orphan_from(next_open(*file, true));
+    if (rights != MAY_DELETE || options & DELETES_AT_CLOSE)
         return status;
     if (status == 0)
         set_mark(&moving, (uintptr_t)*file, true);
@@ -96,9 +114,12 @@ static bool has_other_opens(void *modes, void *file)
 static void *our_first_open(void *connection, struct file_id id, bool is_clients)
 {
     void *file = their_first_open(connection, id, is_clients);
-    if (file && is_being_replaced(file))
-        while (file && !is_marked(&guarding, (uintptr_t)file))
-            file = next_open(file, is_clients);
+    if (!file || !is_being_replaced(file))
+        return file;
+    if (is_marked(&moving, (uintptr_t)current_file()))
+        orphan_from(file);
+    while (file && !is_marked(&guarding, (uintptr_t)file))
+        file = next_open(file, is_clients);
     return file;
 }
 

@@ -18,3 +18,6 @@ uint32_t status_of_rename(const void *file, uint32_t status);
 bool is_opening_in_chain(void);
 bool is_closing(void);
 bool is_being_replaced(const void *file);
+
+// The handle that is being closed or renamed.
+const void *current_file(void);

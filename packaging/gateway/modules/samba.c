@@ -5,8 +5,8 @@
 // - It looks whether a new name is free, and then renames onto it. Here that is one call.
 // - It takes a file for absent that is replaced just after it has found it. Here the open goes on, as any program's would.
 //
-// opens.c, ranges.c and times.c have the rest. All rely on the arguments of the functions of Samba's that they name. With a release for which those have
-// not been checked the module does nothing, and an exported node then lets Samba neither delete nor rename.
+// opens.c, orphans.c, ranges.c and times.c have the rest. All rely on the arguments of the functions of Samba's that they name. With a
+// release for which those have not been checked the module does nothing, and an exported node then lets Samba neither delete nor rename.
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -17,6 +17,7 @@
 
 #include "descriptors.h"
 #include "opens.h"
+#include "orphans.h"
 #include "ranges.h"
 #include "rebind.h"
 #include "times.h"
@@ -185,6 +186,11 @@ bool is_opening_in_chain(void)
     return opening && is_in_chain(opening);
 }
 
+const void *current_file(void)
+{
+    return current.file;
+}
+
 bool is_closing(void)
 {
     return current.is_close;
@@ -260,7 +266,7 @@ EXPORTED uint32_t samba_init_module(void *context)
     bool is_known = (is_older || is_release("4.22.")) && descriptor_of && is_in_chain;
     const void *server = dlsym(RTLD_DEFAULT, "close_file_smb");
     bool is_bound = is_known && rebind(dlsym(RTLD_DEFAULT, "sys_fstat"), &(struct rebinding){"fstat", our_fstat, NULL}, 1)
-        && watch_opens_of(server) && watch_locks_of(server) && watch_times_of(server)
+        && watch_opens_of(server) && watch_orphans_of(server) && watch_locks_of(server) && watch_times_of(server)
         && rebind(server, calls, sizeof calls / sizeof *calls);
     return is_bound ? 0 : STATUS_REVISION_MISMATCH;
 }
