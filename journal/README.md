@@ -224,6 +224,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [The work on speed, under faults, up to 01d1594c](checks/a-tester-on-the-faster-system.md)
 - [The faster system on separate machines](checks/the-faster-system-on-separate-machines.md)
 - [The turns on the real LIO](checks/the-turns-on-the-real-lio.md)
+- [The runs after 2d18e68b](checks/runs-after-2d18e68b.md)
 - [The runs after 5d4ea73c](checks/runs-after-5d4ea73c.md)
 - [Speeds at `01d1594c`](checks/speeds-at-01d1594c.md)
 

@@ -25,7 +25,7 @@ So the sleeping watchdog and the spared size notifications, which were suspected
 
 The first run's command was repeated once, on a machine with a load average of 86 to 219. None of its 212,894 fresh opens broke the promise, but it failed by two others:
 
-- Ten calls hung, for up to 52 s. The three that the report quotes were renames. They were not traced.
+- Ten calls hung, for up to 52 s. The three that the report quotes were renames. That build lacked [the last fix of their queue](../decisions/renames-go-by-pledges.md#runs). They were not traced.
 - A probe's step was answered on a fenced node. It is the stranger's `fchmod` in `former_owner`, whose `EPERM` the script counts as an answer. [An earlier hour](../checks/torture-after-4eb8f01.md) had suspected that step.
 
 ## Fix

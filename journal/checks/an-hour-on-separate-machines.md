@@ -14,7 +14,7 @@
 
 | Aim | Outcome |
 |---|---|
-| No answer is wrong | **Six were,** of 142.6 million operations. Each was [a read that ended short](../../tests/known-bugs/rare.md) with no error, at the instant when all of Allmend was killed on its host. That was done 26 times. No survivor had one. |
+| No answer is wrong | **Six were,** of 142.6 million operations. Each was [a read that ended short](../bugs/a-cached-read-ends-short-before-an-error.md) with no error, at the instant when all of Allmend was killed on its host. That was done 26 times. No survivor had one. |
 | No call takes 30 s | **146 did,** all on one host, which lost 46% of its time to its own host in the first nine minutes. Counted from when they were due, its steps waited up to 122 s. The next worst host had 27 s. |
 | No healthy node is fenced | **Two were,** after stalls of 0.38 and 0.42 s. Each had stalled and cleared itself less than 35 s before. One was on that host. |
 | `fsck` is clean | It was. |
