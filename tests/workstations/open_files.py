@@ -104,6 +104,30 @@ def is_not_shown_what_a_job_has_replaced():
     assert client.read(linuxs) == client.read(others) == b"old"
 
 
+def rewrites_what_it_has_unlinked():
+    """As `(rm scene; filter >scene) <scene` does."""
+    put(scene="old", part="")
+    client = SmbRequests()
+    old = client.begin("scene", client.READ)[0]
+    assert client.unlink("scene") == client.replace("part", "scene") == 0
+    assert not refusal(client.read, old), "the old version is out of reach"
+
+
+def is_not_shown_a_backup():
+    """An editor keeps the old version under another name. Only its own workstation learns of that."""
+    for is_own in (False, True):
+        put(scene="old", part="new")
+        viewer = SmbRequests()
+        editor, old = viewer if is_own else SmbRequests(), viewer.begin("scene", viewer.READ)[0]
+        assert editor.replace("scene", f"backup{is_own}") == editor.replace("part", "scene") == 0
+        # Another client's rename reaches this server's process by a message.
+        for _ in range(10):
+            time.sleep(0.02)
+            assert bool(refusal(viewer.query, old, ALL_ABOUT_IT)) != is_own, f"by itself: {is_own}"
+        assert viewer.read(old) == b"old"
+        viewer.close(old)
+
+
 def is_refused_a_rename():
     """On either of those two errors the client would delete the target."""
     (node / "final").mkdir(0o755)

@@ -36,6 +36,20 @@ fn after_a_jobs_save_linuxs_smb_client_is_not_shown_the_old_version() {
 }
 
 #[test]
+fn nor_after_another_clients_save_that_keeps_a_backup() {
+    expect(Gateway::samba, "is_not_shown_a_backup");
+}
+
+#[test]
+fn a_program_reads_what_it_has_unlinked_over_smb_while_it_writes_the_next_version() {
+    allmend_env::known_bug(
+        "a-save-over-smb-read-back-the-old-version",
+        "the old version is out of reach",
+        || expect(Gateway::samba, "rewrites_what_it_has_unlinked"),
+    );
+}
+
+#[test]
 fn a_refused_rename_does_not_make_linuxs_smb_client_delete_the_target() {
     expect(Gateway::samba, "is_refused_a_rename");
 }
