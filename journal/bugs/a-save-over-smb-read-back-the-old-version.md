@@ -10,6 +10,9 @@ A job's replace had always had that effect, and an open with `O_TRUNC` then said
 **Fix.** While its name has another file, a handle of Linux's counts as closed for queries (`orphans.c` in [the module](../decisions/gateway-modules.md)). So the lookup fails, before any open or truncation.
 If that client deleted or replaced the file itself, the handle's reads and changes fail too, since the client may trust its cache and send no lookup. Linux's handles are known by the generic rights that they ask for.
 
+At first the name was Samba's. [Another tester](../checks/a-tester-on-old-smb-handles.md) saved from a second workstation with a backup, as editors do. Samba then gives the old handle the backup's name, and its client does not, so an edit was lost in silence.
+Now each handle keeps the name that it was opened by, and follows only its own connection's renames. That takes two passes over that connection's handles for each change of attributes.
+
 **Options that we left.**
 
 - To answer the query with the new file's attributes. The open would still get the old handle, and the old bytes.
@@ -21,6 +24,8 @@ If that client deleted or replaced the file itself, the handle's reads and chang
 After a save from that workstation, the viewer's reads fail as well. Each query through an open handle takes a `stat` and an `fstat` more.
 
 **What is left.** After a job's replace, a client that is mounted without `actimeo=0` can open the old version for as long as it trusts its cache, which is 1 s. After a job's delete, the name seems to exist there until the viewer closes it.
-The change was run with Samba 4.17 only.
+A fresh open of that name for writing may then write into the old file, which has no test.
+**`(rm f; filter >f) <f` gets `EBADF` and leaves `f` empty,** so both versions are lost. They were before these fixes too, by another error. The fix stays, since the loss that it ends was silent.
+The testers' scripts pass with Samba 4.17 and 4.22.
 
-**Tests.** In `tests/workstations/open_files.rs`: `after_its_own_save_linuxs_smb_client_is_not_shown_the_old_version`, `after_a_jobs_save_linuxs_smb_client_is_not_shown_the_old_version`.
+**Tests.** In `tests/workstations/open_files.rs`: `after_its_own_save_linuxs_smb_client_is_not_shown_the_old_version`, `after_a_jobs_save_linuxs_smb_client_is_not_shown_the_old_version`, `nor_after_another_clients_save_that_keeps_a_backup`. `a_program_reads_what_it_has_unlinked_…` is expected to fail.

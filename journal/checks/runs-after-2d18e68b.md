@@ -18,16 +18,18 @@ Those short runs of `torture` were made on a machine that is lent for benchmarks
 
 Three testers (models) began with 2d18e68b: on [the record of requests](a-record-of-requests-at-2d18e68b.md), [upgrades and tools](upgrades-and-tools-at-2d18e68b.md), and [clients and programs](clients-and-programs-at-2d18e68b.md). They made 15 finds, of which eight lost data.
 Two more tried [the fixes in files and renames](a-tester-on-the-fixes-at-03adc536.md), and [those of the watchdog and the gateways](a-tester-on-the-watchdog-and-the-gateways.md). They made seven, and **three of those had come with the fixes.** One lost data over SMB, and is fixed.
+[A sixth](a-tester-on-old-smb-handles.md) tried that fix, and found two more ways to lose data there, both of which 2d18e68b has in some form. The silent one is fixed.
 
 Still open of all these:
 
 - Linux's SMB client unlocks before it writes, unless it is mounted with `cache=none`. That loses updates, and the server cannot tell such a mount.
+- Over SMB, a program that deletes its input and writes it anew loses both versions, with an error. Some plain reads beside a job's publish now say `EBADF`, which is the price of ending a silent loss.
 - On a full volume, overwrites of a file that two nodes share can stall for 1 s. This came with the fix of torn overwrites, which was the worse bug.
 - A folder that is moved during a quota's count holds up its node's other moves.
 - A snapshot's notice can still kill an original that is stalled just then, and `features enable` still strands a mount that is away for over a minute.
 - Three of about 10,000 racing renames of directories said `ESTALE`, against none of 5,000 before. That was not traced.
 
-No tester has seen the fixes of the scrub, of `features enable`, of dropped journal writes, of the queue's order, of a successor's listing of directories, or the answers to the fourth tester. No node was seen to give way for starvation by anybody but that fix's author.
+No tester has seen the fixes of the scrub, of `features enable`, of dropped journal writes, of the queue's order, of a successor's listing of directories, or the answers to the fourth and the sixth tester. No node was seen to give way for starvation by anybody but that fix's author.
 
 ## Second readings
 
