@@ -9,10 +9,10 @@ What followed 2d18e68b were fixes of the faster system's bugs at its limits. Thi
 | [The hour on separate machines](an-hour-on-separate-machines.md) | It held 39,600 a second through 178 faults, and **failed** by six short reads, two false fences and one starved host's waits. The fences have a fix, which no such run has tried. |
 | [256 and 1,024 nodes](an-hour-on-separate-machines.md#256-and-1024-nodes-none-was-evicted) | No false fence. Behind a full link, calls and recoveries **took over 30 s.** |
 | [The hour on one machine](an-hour-on-a-starved-machine.md) | It had 8 cores, and so a fifth of the rate. No answer was wrong. It **failed,** since ten nodes were fenced as all left. |
-| The hour of `torture` | **Not run whole.** [One run of four minutes](../decisions/renames-go-by-pledges.md#runs) with all the fixes of the queue was not abandoned. |
+| The hour of `torture` | **Not run whole.** Five minutes of it at 114dc1c2, on 32 quiet cores, made 40,066 calls a second through 354 node failures. No call hung, and the longest wait was 10.3 s. It **failed** by one lookup on a dying node that said `EPERM`, which was not traced. 53 calls on untouched files took 0.1 to 0.22 s. |
 | [LIO](the-turns-on-the-real-lio.md) | Sixteen nodes started twenty times on 6.1 and 6.12, and `scripts/test-against-lio` passed. |
 
-Those short runs of `torture` were made on a machine that is lent for benchmarks and not for tests. That was a mistake, and they were stopped.
+[Earlier short runs](../decisions/renames-go-by-pledges.md#runs) of `torture` were made on a machine that is lent for benchmarks and not for tests. That was a mistake, and they were stopped.
 
 ## Testers
 
@@ -46,7 +46,7 @@ A second reader (a model) who had not written them read these changes of tests a
 
 ## Whole runs of the tests
 
-The first, at 03adc536, ran beside seven builds and failed three tests of 2,902. One had found that a margin was filled only now and then. Two no longer reached the turn of renames, and now have a holder that makes them. The guests passed.
+The first, at 03adc536, ran beside seven builds and failed three tests of 2,902. One had found that a margin was filled only now and then. Two no longer reached the turn of renames, and now have a holder that makes them. The guests passed. The second, at 114dc1c2, passed. Only one fix of Samba's module, its tests and pages have changed since.
 
 The new and changed tests on the real clock each passed 50 times with 30% of the processors' time taken away. One had failed once before that, and so found [a gap in its fix](../bugs/many-mappers-outlast-a-dead-nodes-lease.md).
 
