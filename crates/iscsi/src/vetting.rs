@@ -2,7 +2,8 @@
 //!
 //! An array that restarts from an older copy of its registrations gives a fenced node its key back. The fence is
 //! also written on the volume, in sectors that the caller names: its *witnesses*. So a path carries nothing until
-//! it has read them since it last logged in, was registered, or stood still. That is *vetting* it.
+//! it has read them since it last logged in, was registered, or stood still. That is *vetting* it. After a long pause it
+//! reads the reservation with them, as a login would.
 //!
 //! A witness can also show that the disk has been put back to a snapshot. The node then fences itself in the same way.
 //!
@@ -25,7 +26,7 @@ use crate::queue::{Command, Effect, Lane, Request};
 use crate::registrar::Standing;
 use crate::session::Session;
 use crate::wire::scsi::{Cdb, op};
-use crate::{Error, Result, SECTOR_BYTES};
+use crate::{Error, Result, SECTOR_BYTES, keys};
 
 /// The pause after a reading that a lost connection, or a path that was not ready, cut short.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -55,11 +56,18 @@ pub(crate) struct Vetting {
     needed_in_full: Cell<u64>,
     /// When that was.
     needed_at: Cell<Instant>,
+    /// That count when the need last included the reservation.
+    reservation_needed: Cell<u64>,
 }
 
 impl Vetting {
     pub fn has_passed(&self) -> bool {
         self.passed.get() == self.needed.get()
+    }
+
+    /// The vetting that has just become necessary passes only if the reservation still stands.
+    pub fn include_the_reservation(&self) {
+        self.reservation_needed.set(self.needed.get());
     }
 
     pub fn is_outrun(&self) -> bool {
@@ -85,13 +93,17 @@ impl Session {
 
     /// The same, for a pause that has come before the path carried anything after the last.
     pub fn require_vetting_again(&self, path: &Path) {
-        if !self.witnesses().is_empty() {
+        if self.has_witnesses() {
             path.vetting.needed.update(|needed| needed + 1);
         }
     }
 
     pub fn is_vetted(&self, path: &Path) -> bool {
-        path.vetting.has_passed() || self.witnesses().is_empty()
+        path.vetting.has_passed() || !self.has_witnesses()
+    }
+
+    pub fn has_witnesses(&self) -> bool {
+        !self.witnesses().is_empty()
     }
 
     /// Whether an outrun path may carry `command`.
@@ -201,6 +213,24 @@ impl Session {
         Ok(!witnesses.is_empty())
     }
 
+    /// Fails if `path` has yet to show the reservation, and does not. A new login then finds out what has become of it.
+    async fn see_reservation(&self, path: &Path) -> Result<()> {
+        let (vetting, login) = (&path.vetting, path.logins.get());
+        if vetting.passed.get() >= vetting.reservation_needed.get() {
+            return Ok(());
+        }
+        if self.ask(path, keys::read_reservation()).await.result.is_ok_and(|it| keys::is_fence(&it)) {
+            return Ok(());
+        }
+        if path.is_in_login(login) {
+            vetting.reservation_needed.take();
+            self.require_vetting(path);
+            path.hang_up();
+            self.update();
+        }
+        Err(Error::Closed)
+    }
+
     /// Fences this session from within, if a witness tells of a fence.
     async fn vet(self: &Rc<Self>, path: &Path) -> Result<()> {
         let (slow, quick): (Vec<_>, Vec<_>) =
@@ -209,7 +239,10 @@ impl Session {
         if !slow.is_empty() && !self.awaits_slow_witness.replace(true) {
             spawn(self.clone().look_for_rollback(slow));
         }
-        for testimony in join_all(quick.iter().map(|witness| self.hear(Some(path), witness))).await {
+        let hearings = join_all(quick.iter().map(|witness| self.hear(Some(path), witness)));
+        let (reserved, testimonies) = tokio::join!(biased; self.see_reservation(path), hearings);
+        reserved?;
+        for testimony in testimonies {
             if testimony == Ok(Testimony::RolledBack) {
                 self.standing.replace(Standing::Fenced);
                 break;

@@ -17,7 +17,7 @@ use crate::early_fences::time_until_gone;
 use crate::farm::{Farm, ms, pick, simulate, trap, until};
 
 /// A place that nothing else writes.
-const DATA: u64 = 1 << 39;
+pub const DATA: u64 = 1 << 39;
 const SECTORS: usize = 20;
 
 /// Wakes `host` with many writes to make, of which a unit attention would stop only one. None may land.

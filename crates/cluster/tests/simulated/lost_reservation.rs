@@ -8,6 +8,7 @@ use allmend_format::SECTOR_BYTES;
 use allmend_iscsi::wire::scsi::action;
 
 use crate::farm::{Farm, ms, pick, simulate, until};
+use crate::key_comes_back::{one_paused_node, wake_and_write};
 use crate::tenant::replayer;
 
 const LOSSES: [fn(&Farm); 3] = [
@@ -121,4 +122,18 @@ fn nobody_is_replayed_and_all_stop_when_the_reservation_goes_without_a_word() {
         expect_stop(&farm, 2).await;
         assert!(farm.replays.borrow().is_empty(), "a journal was replayed with no fence behind it");
     });
+}
+
+/// Its connections have lasted, and no sector tells of the loss.
+#[test]
+fn a_node_that_was_paused_when_the_reservation_went_writes_nothing() {
+    for lose in LOSSES.into_iter().chain([(|farm| farm.disk.drop_reservation()) as fn(&Farm)]) {
+        simulate(8, async || {
+            let (farm, _) = one_paused_node(pick(&[1, 2])).await;
+            lose(&farm);
+            sleep(ms(2100)).await;
+            wake_and_write(&farm, farm.host(0), farm.node(0).disk(), async {}).await;
+            expect_stop(&farm, 0).await;
+        });
+    }
 }

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 
 use crate::farm::{Farm, ms, pick, simulate, until};
+use crate::key_comes_back::DATA;
 
 async fn start(controllers: u16, nodes: usize) -> Rc<Farm> {
     let farm = Farm::format_array(8, controllers).await;
@@ -342,8 +343,12 @@ fn a_stall_in_the_middle_of_a_login_does_not_make_it_begin_again() {
         let mut logins = Vec::new();
         for stalls in [1, 2] {
             let before = farm.disk.counters().logins;
-            for _ in 0..stalls {
+            for stall in 0..stalls {
                 host.pause();
+                if stall == 0 {
+                    farm.disk.crash();
+                    farm.disk.restart();
+                }
                 sleep(ms(3000)).await;
                 host.resume();
                 sleep(ms(350)).await;
@@ -352,6 +357,38 @@ fn a_stall_in_the_middle_of_a_login_does_not_make_it_begin_again() {
             assert!(node.lease_end() > host.now());
             logins.push(farm.disk.counters().logins - before);
         }
-        assert_eq!(logins[0], logins[1]);
+        assert_eq!(logins, [1, 1]);
+    });
+}
+
+/// Between two stalls there is time for a heartbeat and a write, but not for a login.
+#[test]
+fn nodes_that_keep_standing_still_for_seconds_keep_their_paths_and_their_places() {
+    simulate(12, async || {
+        let farm = start(pick(&[1, 2]), 6).await;
+        for index in 3..6 {
+            let (host, disk) = (farm.host(index), farm.node(index).disk().clone());
+            sim::set_link_delay(host, farm.disk.host(), ms(40));
+            spawn(async move {
+                for turn in 1.. {
+                    host.pause();
+                    sleep(ms((turn * 400).min(2000 + random() % 2000))).await;
+                    let disk = disk.clone();
+                    host.spawn(async move {
+                        disk.write(DATA + index as u64 * 512, vec![turn as u8; 512].into()).await
+                    });
+                    host.resume();
+                    sleep(ms(200)).await;
+                }
+            });
+        }
+        let logins = farm.disk.counters().logins;
+        sleep(ms(60_000)).await;
+        assert_eq!((farm.members().len(), farm.replays.borrow().len()), (6, 0));
+        assert_eq!(farm.disk.counters().logins, logins);
+        assert!(
+            (3..6).all(|index| farm.disk.peek(DATA + index * 512, 512)[0] >= 15),
+            "their writes have stopped"
+        );
     });
 }

@@ -86,6 +86,11 @@ impl Outlet {
         }
     }
 
+    /// Whether the socket has taken all that was queued.
+    pub fn is_empty(&self) -> bool {
+        self.outbox.is_empty() && self.pump.as_ref().is_none_or(|pump| pump.unsent_bytes() == 0)
+    }
+
     /// Whether another large write should be issued now. If not, [`Self::advance`] returns once it should.
     pub fn has_room_for_bulk(&self) -> bool {
         self.pump.as_ref().is_none_or(|pump| pump.unsent_bytes() < FULL_BYTES)
