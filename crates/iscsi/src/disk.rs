@@ -371,6 +371,7 @@ impl Initiator {
     async fn flush_once(&self) -> Result<()> {
         self.count(|stats| stats.flushes += 1);
         let _step = Waiting::on(Step::DiskWrite);
+        self.shared.session.0.outlast_rests().await;
         let _unanswered = self.shared.session.0.lost_writes.list_flush();
         // On every carrier, so that a controller which served a read and has died since cannot go unnoticed.
         let request = Request::reading(Cdb::new(op::SYNCHRONIZE_CACHE_10, 0), 0);

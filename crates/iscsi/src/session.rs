@@ -65,6 +65,8 @@ pub(crate) struct Session {
     carriers: RefCell<Vec<Rc<Path>>>,
     /// While there is none, the path that would be the first if it were not outrun.
     outrun: RefCell<Option<Rc<Path>>>,
+    /// The paths that have carried in this epoch, and now wait only for their vetting. See [`Self::note_flush`].
+    resting: RefCell<Vec<Rc<Path>>>,
     pub heartbeat: HeartbeatSwap,
     /// The commands that wait for a carrier.
     parked: RefCell<VecDeque<Command>>,
@@ -133,6 +135,7 @@ impl Session {
         lane: Lane,
         request: &Request,
     ) -> Vec<impl Future<Output = Reply> + use<>> {
+        self.note_flush(request);
         let carriers = self.carriers.borrow();
         let submit = |index| {
             let (command, reply) = self.command(lun, lane, request.clone());
@@ -207,6 +210,7 @@ impl Session {
         if let Some(error) = self.refusal(&command) {
             return command.finish(Err(error));
         }
+        self.note_flush(&command.request);
         let (carriers, outrun) = (self.carriers.borrow(), self.outrun.borrow());
         let path = if let Some((number, login)) = command.bound_to {
             match carriers.iter().find(|path| path.number == number && path.is_in_login(login)) {
@@ -232,6 +236,23 @@ impl Session {
             (None, Queueing::Last) => self.parked.borrow_mut().push_back(command),
             (None, Queueing::First) => self.parked.borrow_mut().push_front(command),
         }
+    }
+
+    /// A pause of this process loses no cache, so it need not end the epoch. But a flush that may pass a resting path by does.
+    fn note_flush(&self, request: &Request) {
+        if request.effect() == Effect::Flushes && self.may_pass_a_path_by() {
+            self.resting.take();
+            self.epoch.update(|epoch| epoch + 1);
+        }
+    }
+
+    fn may_pass_a_path_by(&self) -> bool {
+        !self.resting.borrow().is_empty() && self.has_several_paths()
+    }
+
+    /// Waits until a flush would reach every path that has carried in this epoch, unless they are outrun.
+    pub async fn outlast_rests(&self) {
+        self.until(|| !self.may_pass_a_path_by() || self.outrun.borrow().is_some()).await;
     }
 
     /// Sends again a command whose last attempt, on `path`, can no longer take effect.
@@ -273,10 +294,20 @@ impl Session {
         former.extend(self.outrun.replace(outrun.clone()).filter(has_changed));
 
         let mut waiting = self.parked.take();
-        for path in former.iter().filter(|path| !self.is_carrier(path)) {
-            // What was read there is no longer covered by a flush.
-            self.epoch.update(|epoch| epoch + 1);
+        former.retain(|path| !self.is_carrier(path));
+        for path in &former {
             waiting.extend(path.queue.borrow_mut().take_if(|command| command.only_in_login.is_none()));
+        }
+        former.extend(self.resting.take().into_iter().filter(|path| !self.is_carrier(path)));
+        for path in former {
+            let is_in_use = paths.iter().any(|it| Rc::ptr_eq(it, &path));
+            if is_in_use && is_fit(&&path) && !path.vetting.has_passed() {
+                self.resting.borrow_mut().retain(|it| !Rc::ptr_eq(it, &path));
+                self.resting.borrow_mut().push(path);
+            } else {
+                // What was read there is no longer covered by a flush.
+                self.epoch.update(|epoch| epoch + 1);
+            }
         }
         if self.has_given_up() {
             for path in self.all_paths() {

@@ -378,14 +378,13 @@ fn nodes_that_keep_standing_still_for_seconds_keep_their_paths_and_their_places(
                         disk.write(DATA + index as u64 * 512, vec![turn as u8; 512].into()).await
                     });
                     host.resume();
-                    sleep(ms(200)).await;
+                    sleep(ms(100)).await;
                 }
             });
         }
-        let logins = farm.disk.counters().logins;
         sleep(ms(60_000)).await;
         assert_eq!((farm.members().len(), farm.replays.borrow().len()), (6, 0));
-        assert_eq!(farm.disk.counters().logins, logins);
+        assert!((0..6).all(|index| farm.node(index).disk().stats().reconnects == 0));
         assert!(
             (3..6).all(|index| farm.disk.peek(DATA + index * 512, 512)[0] >= 15),
             "their writes have stopped"
