@@ -362,6 +362,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [In overload, patience depended on who judged](bugs/patience-depended-on-who-judged.md)
 - [On a slow LIO, healthy nodes ended each other's sessions](bugs/healthy-nodes-struck-each-other-on-lio.md)
 - [A node whose turns came 0.6 s apart never beat again](bugs/a-slow-node-never-beat-again.md)
+- [A node's own stall cost it its path, and then its place](bugs/a-stall-cost-a-node-its-path.md)
 - [The row of a creator that was silent at the wrong moment stayed for good](bugs/a-silent-creators-row-stayed-for-good.md)
 - [A short write passed for a whole one](bugs/a-short-write-passed-for-a-whole-one.md)
 - [A reset hung LIO of Linux 6.1](bugs/a-reset-hung-lio.md)

@@ -39,11 +39,10 @@ If an array forgets a fence without ending the session, an outrun node can write
 
 ## What is left
 
-A node that is outrun for longer still writes nothing, and is fenced. So that crowd loses about as many as before. Turns that are 2 s apart each cause a new login, and that takes several turns.
+A node that is outrun for longer still writes nothing, and is fenced. So that crowd loses about as many as before.
 
-That also happens to real nodes. When 64 on eight cores were unmounted together, after an hour of far more load than they could do, they stood still for 2 to 4 s again and again. Their logins took up to 22 s, and ten were fenced.
-In 37 of 191 cases a login was given up after 2.5 s, and begun again. That time is now waited in ten parts, so a stall uses up only one (`a_stall_in_the_middle_of_a_login_does_not_make_it_begin_again`).
-The simulated crowd gains nothing by it, and the real run was not repeated. What kept the processors busy was not traced.
+Turns that were 2 s apart each caused a new login, [which got real nodes fenced](a-stall-cost-a-node-its-path.md). In 37 of 191 cases that login was given up after 2.5 s, and begun again.
+That time is now waited in ten parts, so a stall uses up only one (`a_stall_in_the_middle_of_a_login_does_not_make_it_begin_again`).
 
 ## Tests
 

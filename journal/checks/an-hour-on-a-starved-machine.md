@@ -13,6 +13,6 @@ At d6dd041d [this hour](final-runs-after-88b82143.md) fell behind on a busy host
 | Memory | 753 MiB for the largest node, and under 4 GB for the driver after 22 minutes |
 | **When all 64 unmounted together** | **Ten were fenced, and five of those did not leave cleanly.** So the run failed, and there was no `fsck`. |
 
-As they left, nodes stood still for 2 to 4 s again and again. Each time they dropped their path to the disk, and a new login took up to 22 s.
+As they left, nodes stood still for 2 to 4 s again and again. Each time they dropped their path to the disk, and a new login took up to 22 s. [They now keep it](../bugs/a-stall-cost-a-node-its-path.md).
 
 **The hour has still not been run on a machine that can hold its rate.** [On separate machines](an-hour-on-separate-machines.md) it has.
