@@ -325,7 +325,7 @@ impl Fs {
             buffer.new_blocks += new_blocks;
             buffer.moving.join(moving);
             buffer.charge.absorb(charge);
-            space.transfer(own_blocks, &buffer.space);
+            space.transfer_with_loan(own_blocks, &buffer.space);
             pledge.back_with(kept_blocks, space);
             buffer.pledge.join(pledge);
             buffer.promise = buffer.promise.take().into_iter().chain(promise).reduce(Promise::join);

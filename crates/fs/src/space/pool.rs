@@ -375,6 +375,11 @@ impl Reservation {
     pub fn transfer(&self, blocks: u64, other: &Self) {
         self.resize(self.blocks.get() - blocks);
         other.resize(other.blocks.get() + blocks);
+    }
+
+    /// The same, if `other` ends with the next write-back. Whoever wants the margin then waits for that.
+    pub fn transfer_with_loan(&self, blocks: u64, other: &Self) {
+        self.transfer(blocks, other);
         self.loan.borrow().iter().for_each(|loan| _ = other.loan.replace(Some(loan.clone())));
     }
 

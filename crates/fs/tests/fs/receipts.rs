@@ -336,6 +336,21 @@ fn an_overwrite_calls_in_no_space_since_that_can_cost_an_absent_node_its_deleted
 }
 
 #[test]
+fn one_that_is_too_large_for_the_margin_does_not_wait_for_an_earlier_one_that_has_ended() {
+    on_volume(256 * MIB, async |rig| {
+        let (node, other, file) = file_of(rig, with_margin(rig, false).await, vec![0; MIB as usize]).await;
+        fill_if(true, &other).await;
+        for length in [4096, MIB as usize] {
+            let overwrite = async move |fs: &Fs| write(fs, file, WriteAt::Offset(0), &vec![1; length]).await;
+            let began = allmend_env::now();
+            Call::default().make(&node, overwrite).await.unwrap();
+            assert!(began.elapsed() < Duration::from_millis(500), "it took {:?}", began.elapsed());
+        }
+        assert!(allmend_env::sim::reached_counts().contains_key("a wish was met from the margin"));
+    });
+}
+
+#[test]
 fn overwrites_that_move_take_no_more_space_than_there_is() {
     on_volume(256 * MIB, async |rig| {
         let (node, other, file) = file_with(rig, vec![0; 8 * MIB as usize]).await;
