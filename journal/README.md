@@ -239,6 +239,9 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 [The known issues](../docs/known-issues.md), [the rare bugs](../tests/known-bugs/rare.md) or the entry itself says what is left of each.
 
 - [A successor gave a directory before it was listed there](bugs/a-successor-gave-a-directory-before-it-was-listed.md)
+- [A quota refused for the deleted files of a node that had gone](bugs/a-quota-refused-for-a-departed-nodes-deleted-files.md)
+- [A racing rename of a directory said `ESTALE`](bugs/a-racing-rename-said-estale.md)
+- [A counter that could not be read stayed zero](bugs/an-unread-counter-stayed-zero.md)
 - [Renames of directories queue for one turn](bugs/renames-of-directories-queue-for-one-turn.md)
 - [Overload outlasts the verdict](bugs/overload-outlasts-the-verdict.md)
 - [What was unreadable was taken for corrupt](bugs/unreadable-was-taken-for-corrupt.md)
@@ -492,7 +495,8 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A leaving node never finished unregistering](bugs/a-leaving-node-did-not-unregister.md)
 - [For a minute after a fence, deleting made no room under a quota](bugs/a-quota-stayed-full-after-a-fence.md)
 - [A restore to a new path left a living directory's files in silence](bugs/a-restore-to-a-new-path-was-silent.md)
-- [A counter that could not be read stayed zero](bugs/an-unread-counter-stayed-zero.md)
+- [The margin stayed lent for good](bugs/the-margin-stayed-lent.md)
+- [The simulator took a rename onto its own name for a change](bugs/the-simulator-took-a-rename-to-itself-for-a-change.md)
 - [A quota stayed full for a minute after an upgrade](bugs/a-quota-stayed-full-after-an-upgrade.md)
 - [A full quota freed a file that a program held](bugs/a-full-quota-freed-a-held-file.md)
 - [A damaged quota file deleted for good](bugs/a-damaged-quota-file-deleted-for-good.md)

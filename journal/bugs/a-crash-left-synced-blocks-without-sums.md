@@ -37,4 +37,4 @@ The scene `garbled-often` of `tests/promises` had read wrong bytes with each of 
 ## What is left
 
 Sums and mixes take only space that is left over, since a write must not fail for them. A full volume may so lack them. A write-back whose sums take several transactions may be cut short between them.
-A repair that rebuilds a file's tree drops its mixes.
+A repair that rebuilds a file's tree drops its mixes. `and_one_to_a_block_that_was_written_on_a_full_volume` is expected to fail.

@@ -20,4 +20,5 @@ That is done only for a corrupt page, which will not come back. A call that does
 
 **Cost.** The reason above still holds: a sector that stays bad stops all growth of limited trees. Lifting their limits ends that without an unmount, unless the sector is that of a node which mounted after it went bad.
 
-**Tests.** Those of `quotas::unreadable`.
+**Tests.** Those of `quotas::unreadable`. The last, of a node's own corrupt page, is expected to fail. Only a count of every inode can bring that page back. To treat it as unreadable would keep that slot's nodes from
+deleting in any tree until a repair, and to leave it unwritten would lose their later use too.

@@ -44,9 +44,11 @@ But all that have been refused a pledge share one queue, related or not. Whoever
 
 In that run one fresh open of 271,008 missed a completed write: "Grown(1) ends before piece 11". Its logs were not kept, but [a known short read and a gap in the checker](torture-wanted-all-of-a-read-cut-short.md) give the same line. The four wrong errors on dying nodes came in none of five runs, and were not traced.
 
-Of 8,000 seeds of `--syscalls` from 88000000, one had a rename say `ESTALE` (88003464). A lookup had sent it back for another directory's name, which it took for the source. In 88001679 a name was absent on a node whose `link` of it had been seen elsewhere.
+Of 8,000 seeds of `--syscalls` from 88000000, one had a rename [say `ESTALE`](a-racing-rename-said-estale.md) (88003464). In 88001679 [the check was wrong](the-simulator-took-a-rename-to-itself-for-a-change.md).
 
-A folder that is moved during a count is still counted inside its rename, which holds up the other moves between directories on that node.
+A folder that is moved during a count is still counted inside its rename, which holds up the other moves between directories on that node. The walk relies on whatever enters a counted directory being done already.
+To relabel only the folder, the rename would have to mark the directories above its new place, and the walk list those again, which under steady moves it might do for ever. To count before the kernel takes its lock would use up the call's only second try.
+Neither was built. `a_folder_that_is_moved_during_a_count_is_not_counted_inside_its_rename` is expected to fail.
 
 ## Tests
 

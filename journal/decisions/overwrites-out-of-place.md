@@ -31,7 +31,7 @@ Overwrites take turns at it, a checkpoint each if they are large. All margins to
 The simulator's campaign allows only 8 free blocks at an `ENOSPC`, and failed while every node that rejoins kept one. Its nodes keep no notes, so they now have no margin, and it does not cover that. `receipts.rs` checks the bound.
 
 The first form filled the margin only now and then, and passed by luck: a successor's overwrites took its blocks as spare ones, and a round called in the rest. Now every reservation that ends fills it.
-A tester (a model) found that overwrites of a shared file stalled for 1 s again and again. A call that had the margin, and then needed more, waited for itself. It now gives its loan back first. Four of his six jobs still stalled once in 6 s, where it had been four times, and that was not traced. A simulated test of two such jobs passed without the fix too, and was dropped.
+A tester (a model) found that overwrites of a shared file stalled for 1 s again and again. A call that had the margin, and then needed more, waited for itself. It now gives its loan back first. Four of his six jobs still stalled once in 6 s, where it had been four times: [the margin stayed lent](../bugs/the-margin-stayed-lent.md). A simulated test of two such jobs passed without the fix too, and was dropped.
 
 Another node adopts a dead one's pool after 2 s, margin and all. I first had the successor call in space for it. But such a round can free the deleted files that are kept for an absent node, as the same tester showed, so that was taken out.
 

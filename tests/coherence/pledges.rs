@@ -173,6 +173,24 @@ fn nor_does_it_say_estale_if_the_name_comes_back_too_late_for_that() {
 }
 
 #[test]
+fn nor_if_it_comes_back_just_after_the_kernel_has_heard_that_its_dentry_is_wrong() {
+    let outcome = lose_in_the_queue("mkdir", |farm| {
+        let node = farm.node(1);
+        // The first lookup passes both points, and the second stops at the first.
+        for (point, times) in [("turn.loser_at_source", 1), ("lookup.begin", 1), ("turn.loser_at_source", 2)]
+        {
+            node.set_failpoints(&format!("fuse.{point} hold"));
+            wait_until(point, || node.log().matches(&format!("failpoint fuse.{point}")).count() >= times);
+        }
+        farm.shell("mkdir 2/old/second");
+        let open = File::open(farm.path(2, "old/second")).unwrap();
+        node.set_failpoints("");
+        open
+    });
+    assert_eq!(outcome, Err(Errno::NOENT));
+}
+
+#[test]
 fn nor_does_one_wait_whose_new_parent_has_moved() {
     let farm = Farm::new(4);
     farm.shell("mkdir -p 2/old/{first,second} 2/new 3/top/new");

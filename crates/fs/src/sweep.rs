@@ -81,6 +81,9 @@ impl Fs {
     async fn work_off_step(&self, locked: &Exclusive) -> Result<Outcome> {
         self.resolve_by_looking(locked).await?;
         let (file, fields) = (locked.id, locked.fields());
+        if self.orphans.leftovers.examine(file) {
+            self.quotas.expect_freeing(file, &fields);
+        }
         let space = Reservation::empty(&self.pool);
         let mut edit = Edit::new(self, locked, &space);
         edit.is_owed = self.ledger.borrow().is_overfull();
@@ -114,8 +117,8 @@ impl Fs {
         } else if !fields.has(Flag::Deleting) && self.held.contains(file) {
             return Ok(Outcome::InUse);
         } else if !fields.has(Flag::Deleting) && self.may_be_wanted_elsewhere(locked).await? {
-            // One that has come with a ledger is not known to its quota yet.
-            if self.orphans.would_yield_to_quota(file) {
+            // An earlier look may have found it open.
+            if self.orphans.would_yield_to_quota(file) || self.orphans.is_spared_unseen(file) {
                 self.quotas.expect_freeing(file, &fields);
             }
             return Ok(Outcome::InDoubt);

@@ -341,8 +341,9 @@ impl Quotas {
             account.turn.clone()
         };
         let Some(turn) = self.with_account(quota, seek) else { return Ok(Verdict::Granted) };
-        let polled = self.poll_for_raise(quota, recalls).await;
+        let mut polled = self.poll_for_raise(quota, recalls).await;
         env::failpoint("fs.quota.after_poll").await;
+        polled.iter_mut().for_each(|others| others.found.dying += self.dying_unknown());
         let conclude = |account: &mut Account| match polled {
             // A new account is another caller's to raise.
             _ if !Arc::ptr_eq(&account.turn, &turn) => Ok(Verdict::Granted),

@@ -246,7 +246,7 @@ impl Quotas {
                 .for_each(|first| cluster.send(first, Channel::QuotaStirred, encode(&quota)));
         };
         self.accounts.borrow_mut().promises.insert(quota, Box::new(tell));
-        let (share, mut hearsay) = (self.with_account(quota, |it| it.share()), self.hearsay(quota));
+        let (share, mut hearsay) = (self.own_share(quota), self.hearsay(quota));
         hearsay.extend(share.map(|_| (self.volume.cluster.me(), self.to_tell(quota))));
         Report { share, hearsay }
     }

@@ -56,6 +56,12 @@ pub(crate) trait Sweep {
     /// are asked for again.
     fn hurry(&self, files: Vec<FileId>) -> Vec<FileId>;
 
+    /// Whether it may be about to free files whose quotas it does not know yet.
+    fn has_leftovers(&self) -> bool;
+
+    /// Has it find out about those at once.
+    fn hurry_leftovers(&self);
+
     /// For how long this node has been trying to get some file back from its kernel.
     fn longest_recall(&self) -> Duration;
 }

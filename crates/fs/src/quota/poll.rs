@@ -338,6 +338,20 @@ impl Quotas {
         stored
     }
 
+    /// What this node tells the others. `None` if it has not heard of `quota`.
+    pub(super) fn own_share(&self, quota: QuotaId) -> Option<QuotaShare> {
+        let share = self.with_account(quota, |account| account.share())?;
+        Some(QuotaShare { dying: share.dying + self.dying_unknown(), ..share })
+    }
+
+    /// How much this node may be about to free of any quota, besides what its account says.
+    pub(super) fn dying_unknown(&self) -> Amount {
+        match self.sweep.upgrade().is_some_and(|sweep| sweep.has_leftovers()) {
+            true => Amount { blocks: i64::MAX, files: i64::MAX },
+            false => Amount::ZERO,
+        }
+    }
+
     pub(super) fn own_use(&self, quota: QuotaId) -> Amount {
         self.with_account(quota, |account| account.used).unwrap_or_default()
     }
@@ -361,6 +375,7 @@ impl Quotas {
 
     fn hurry_orphans(&self, quotas: impl Iterator<Item = QuotaId>) {
         let Some(sweep) = self.sweep.upgrade() else { return };
+        sweep.hurry_leftovers();
         for quota in quotas {
             let orphans = self.accounts.borrow_mut().take_orphans_to_hurry(quota);
             sweep.hurry(orphans).into_iter().for_each(|file| self.left_until_hurried(file));
@@ -384,8 +399,7 @@ impl Quotas {
         if recalls {
             quotas.clone().for_each(|quota| self.recall(quota));
         }
-        let shares =
-            quotas.clone().map(|quota| self.with_account(quota, |account| account.share())).collect();
+        let shares = quotas.clone().map(|quota| self.own_share(quota)).collect();
         let hearsay =
             |quota| self.hearsay(quota).into_iter().map(move |(node, told)| ((node, quota), told.used));
         Answer { shares, hearsay: quotas.flat_map(hearsay).collect() }

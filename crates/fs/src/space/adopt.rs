@@ -10,7 +10,6 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_cluster::Standing;
 use allmend_env::{self as env, failpoint};
 use allmend_format::ledger::Entry;
 use allmend_format::{Block, BlockKind, Damage, Extent, Slot};
@@ -23,7 +22,8 @@ use super::groups::Busy;
 use super::orphan::is_only_nameless;
 use crate::{Error, Lock, Result};
 
-/// How long a slot is left alone after the view changes. An owner that is back by then keeps its ledger.
+/// How long a slot is left alone after the view changes. An owner that is back by then keeps its ledger, unless
+/// a quota is waiting for that (see `leftovers`).
 const DELAY: Duration = Duration::from_secs(2);
 
 /// How full this node's ledger may be, in 32nds, for it to take entries of any kind, and for it to take those that it
@@ -52,14 +52,15 @@ impl Allocator {
     /// if that one dies, the view changes again and the next one takes over. Runs for as long as the node
     /// does.
     pub(crate) async fn adopt_ledgers(self: Rc<Self>) {
-        let mut views = self.cluster.views();
+        let (mut views, leftovers) = (self.cluster.views(), &self.orphans.leftovers);
         loop {
-            env::sleep(DELAY).await;
+            env::pause_for(DELAY, leftovers.wanted.notified()).await;
             let view = views.borrow_and_update().clone();
-            let first = view.members.iter().find(|member| member.standing == Standing::Active);
-            if first.is_some_and(|first| first.node == self.cluster.me()) {
+            if view.active().next() == Some(self.cluster.me()) {
                 let Some(_turn) = self.background_turn() else { return };
-                if !self.adopt_all().await.is_ok_and(|left| left == Left::Nothing) {
+                let left = self.adopt_all().await;
+                leftovers.adopted_in.set(view.number);
+                if !left.is_ok_and(|left| left == Left::Nothing) {
                     continue;
                 }
             }

@@ -11,6 +11,7 @@ mod adopt;
 mod extent_set;
 mod groups;
 mod ledger;
+mod leftovers;
 mod lock_waits;
 mod mapped;
 mod margin;

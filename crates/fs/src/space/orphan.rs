@@ -23,6 +23,7 @@ use tokio::sync::{Notify, Semaphore};
 
 use super::Allocator;
 use super::groups::{Busy, is_stalled};
+use super::leftovers::Leftovers;
 use super::lock_waits::without_file_locks;
 use super::reprieve::Reprieves;
 use super::spared::Spared;
@@ -77,6 +78,7 @@ pub(crate) struct Orphans {
     pub(super) crowded_out: RefCell<Vec<FileId>>,
     /// Admits the tasks that do what a sweep has left to them, for a slice each.
     fetches: Semaphore,
+    pub leftovers: Leftovers,
     pub spared: Spared,
     pub unanswered: Unanswered,
     pub reprieves: Rc<Reprieves>,
@@ -97,6 +99,7 @@ impl Default for Orphans {
             ends_at: Cell::default(),
             inherited: RefCell::default(),
             crowded_out: RefCell::default(),
+            leftovers: Leftovers::default(),
             spared,
             unanswered: Unanswered::default(),
             reprieves,
@@ -159,6 +162,7 @@ impl Orphans {
     pub(super) fn inherit(&self, file: FileId) {
         self.spared.note_open(file);
         self.inherited.borrow_mut().insert(file);
+        self.leftovers.add(file);
     }
 
     pub(super) fn inherited(&self) -> usize {
@@ -183,6 +187,11 @@ impl Orphans {
     /// Whether `file` is kept for a reason that a full quota would end.
     pub(crate) fn would_yield_to_quota(&self, file: FileId) -> bool {
         self.spared.would_yield(file) || self.unanswered.keeps(file)
+    }
+
+    /// Whether `file` is spared only since its ledger does not say if it was open. A quota must neither take it nor refuse for it.
+    pub(crate) fn is_spared_unseen(&self, file: FileId) -> bool {
+        self.inherited.borrow().contains(&file) && self.spared.keeps(file)
     }
 
     /// Whether a quota is waiting for some orphan.
@@ -264,6 +273,16 @@ impl Sweep for Allocator {
             self.orphans.schedule_at(file, Instant::ZERO, Duration::ZERO);
         }
         files
+    }
+
+    fn has_leftovers(&self) -> bool {
+        self.is_behind_with_adoption() || self.has_unexamined_orphans()
+    }
+
+    fn hurry_leftovers(&self) {
+        if self.is_behind_with_adoption() {
+            self.orphans.leftovers.wanted.notify_waiters();
+        }
     }
 
     fn longest_recall(&self) -> Duration {
@@ -426,10 +445,12 @@ impl Allocator {
         let is_left = !matches!(outcome, Ok(Outcome::Done));
         // Whoever waits for its part of a quota is about to get that.
         if !matches!(outcome, Ok(Outcome::Unfiled | Outcome::Reprieved | Outcome::Away)) {
+            self.orphans.leftovers.examine(file);
             match outcome {
                 Ok(Outcome::InDoubt) if self.orphans.would_yield_to_quota(file) => {
                     self.quotas.left_until_hurried(file)
                 }
+                Ok(Outcome::InDoubt) if self.orphans.is_spared_unseen(file) => {}
                 _ => self.quotas.swept(file),
             }
         }

@@ -94,9 +94,14 @@ impl Spared {
         self.were_open.borrow().contains(&file) || self.were_pinned.borrow().contains(&file)
     }
 
-    /// Whether `file` is being spared, and [`Self::yield_to_quota`] would end that.
+    /// Whether `file` is being spared.
+    pub(super) fn keeps(&self, file: FileId) -> bool {
+        self.is_on() && matches!(self.closed_at.borrow().get(&file), Some(Some(_)))
+    }
+
+    /// Whether [`Self::yield_to_quota`] would end that.
     pub(crate) fn would_yield(&self, file: FileId) -> bool {
-        self.may_yield(file) && matches!(self.closed_at.borrow().get(&file), Some(Some(_)))
+        self.may_yield(file) && self.keeps(file)
     }
 
     /// Stops sparing `files`, whose quota is running out. Returns those that must be asked for again: a node that has died

@@ -193,7 +193,7 @@ fn an_extension_whose_size_has_landed_is_not_judged_again() {
 }
 
 /// Has `node` leave no room to move an overwrite, if the volume is to be full.
-async fn fill_if(is_full: bool, node: &Node) {
+pub async fn fill_if(is_full: bool, node: &Node) {
     if is_full {
         let fill = async |fs: &Fs| {
             let ballast = create(fs, fs.root(), "ballast").await.unwrap();

@@ -476,6 +476,31 @@ fn and_one_to_the_block_whose_overwrite_it_has_cut_short() {
     assert!(refused_after_an_overwrite_was_cut_short().contains(&(2 * BLOCK)), "its damage is read as data");
 }
 
+#[test]
+fn and_one_to_a_block_that_was_written_on_a_full_volume() {
+    allmend_env::known_bug("a-crash-left-synced-blocks-without-sums", "its damage is read as data", || {
+        on_volume(VOLUME_BYTES, async |rig| {
+            let (writer, data) = (rig.mount().await, noise(1, 8 * MIB));
+            let set_aside = writer.run(async |fs| {
+                let handle = create(fs, fs.root(), "frame").await.unwrap();
+                fs.allocate(&handle, Allocate::Reserve { keep_size: false }, 0, 8 * MIB).await.unwrap();
+                handle
+            });
+            let (handle, last) = (set_aside.await, data[data.len() - BLOCK as usize..].to_vec());
+            let file = handle.file();
+            crate::receipts::fill_if(true, &writer).await;
+            let write = writer.run(async move |fs| {
+                fs.write(&handle, WriteAt::Offset(0), &data).await.unwrap();
+                fs.fsync(&handle).await.unwrap();
+            });
+            write.await;
+            rig.unmount(&writer).await;
+            flip(rig, locate(rig, &last));
+            assert_eq!(refused(&rig.mount().await, file).await.len(), 1, "its damage is read as data");
+        });
+    });
+}
+
 /// Has a new node die when it is about to write `data` at the start of `file`.
 async fn die_before_overwriting(rig: &Rig, file: FileId, data: Vec<u8>) {
     let writer = rig.mount().await;

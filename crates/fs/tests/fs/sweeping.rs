@@ -8,7 +8,7 @@ use allmend_format::ledger::{Entry, PAGE_CELLS};
 use allmend_format::{Block, BlockKind, Slot, Superblock};
 use allmend_fs::{Config, Fs, Rename, WriteAt};
 
-use crate::quotas::{bytes, limited};
+use crate::quotas::{bytes, limited, set};
 use crate::rig::*;
 use crate::successors::rejoining;
 
@@ -127,6 +127,22 @@ fn a_node_leaves_without_waiting_for_a_large_file_and_a_writer_still_gets_its_sp
         assert!(began.elapsed() < 4 * SECOND, "{:?}", began.elapsed());
         write.await.unwrap();
     });
+}
+
+#[test]
+fn and_its_part_of_a_quota() {
+    // Either the writer adopts the ledger, or another node does.
+    for index in [0, 1] {
+        on_volume(256 * MIB, async |rig| {
+            let (nodes, remover) = ([rig.mount().await, rig.mount().await], rig.mount().await);
+            remover.run(async |fs| set(fs, fs.root(), bytes(80 * MIB)).await).await;
+            remover.run(scatter).await;
+            slow_sweeps(SECOND / 5);
+            remover.run(async |fs| fs.unlink(fs.root(), b"large").await.unwrap()).await;
+            rig.unmount(&remover).await;
+            nodes[index].run(async |fs| put(fs, fs.root(), "next", &noise(1, 50 * MIB)).await.unwrap()).await;
+        });
+    }
 }
 
 #[test]

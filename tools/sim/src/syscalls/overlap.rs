@@ -101,7 +101,8 @@ fn bears_on(change: &Op, observation: &Op) -> bool {
     match (change, observation) {
         (Op::Names(_, change), Op::Names(_, names::Op::Finds(name, _) | names::Op::Sees(name, _))) => {
             match change {
-                names::Op::Rename(from, to, _) => from == name || to == name,
+                // One onto its own name has only looked at it.
+                names::Op::Rename(from, to, _) => from != to && (from == name || to == name),
                 names::Op::Make(other, _)
                 | names::Op::Link(other, _)
                 | names::Op::Unlink(other)
@@ -169,6 +170,17 @@ mod tests {
             history.add_after(Event { began, ..event }, follows);
         }
         history.check(&[None, None])
+    }
+
+    #[test]
+    fn a_lookup_that_may_miss_a_change_must_show_a_later_rename_unless_that_has_changed_nothing() {
+        let dir = Ident { serial: 0, kind: Kind::Common };
+        let [name, other] = [0, 1].map(|number| names::Name { dir, number });
+        let bears = |from, to| {
+            let rename = names::Op::Rename(from, to, allmend_fs::Rename::Replace);
+            bears_on(&Op::Names(0, rename), &Op::Names(0, names::Op::Finds(name, None)))
+        };
+        assert_eq!([bears(name, other), bears(other, name), bears(name, name)], [true, true, false]);
     }
 
     #[test]

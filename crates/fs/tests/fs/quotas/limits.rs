@@ -1,9 +1,10 @@
 //! What a limit refuses, what it never refuses, and where a tree ends.
 
 use allmend_format::{BLOCK_BYTES, Superblock};
-use allmend_fs::{Allocate, NewFile, Rename, Root, SetAttr, SetXattr, WriteAt};
+use allmend_fs::{Allocate, Config, NewFile, Rename, Root, SetAttr, SetXattr, WriteAt};
 
 use super::*;
+use crate::successors::rejoining;
 
 #[test]
 fn a_volume_takes_the_feature_flag_only_with_its_first_quota() {
@@ -84,6 +85,41 @@ fn what_one_node_deletes_another_can_use_at_once() {
             deleter.run(async move |fs| fs.unlink(dir, b"frame").await.unwrap()).await;
         }
     });
+}
+
+/// Has `remover` delete a closed file that fills a quota, and `end`. Says how long another node's write then takes.
+async fn write_after_a_removers_end(rig: &Rig, remover: Config, end: impl AsyncFnOnce(&Node)) -> Duration {
+    let (writer, remover) = (rig.mount().await, rig.mount_with(remover).await);
+    let dir = limited(&writer, "show", bytes(4 * MIB)).await;
+    writer.run(async move |fs| put(fs, dir, "old", &noise(1, 3 * MIB)).await.unwrap()).await;
+    sleep(Duration::from_secs(5)).await;
+    remover.run(async move |fs| fs.unlink(dir, b"old").await.and(fs.sync().await).unwrap()).await;
+    end(&remover).await;
+    let began = allmend_env::now();
+    writer.run(async move |fs| put(fs, dir, "new", &noise(2, 3 * MIB)).await.unwrap()).await;
+    began.elapsed()
+}
+
+#[test]
+fn so_it_can_if_that_node_is_killed_before_it_has_freed_the_file() {
+    on_volume(256 * MIB, async |rig| {
+        write_after_a_removers_end(rig, Config::default(), async |node| rig.kill(node)).await;
+    });
+}
+
+#[test]
+fn and_it_waits_for_a_file_that_the_jobs_of_a_node_that_rejoins_may_have_had_open() {
+    for has_successor in [false, true] {
+        on_volume(256 * MIB, async |rig| {
+            let kill = async |node: &Node| {
+                rig.kill(node);
+                if has_successor {
+                    rig.mount_with(rejoining(true)).await.run(async |fs| fs.reopened()).await;
+                }
+            };
+            assert!(write_after_a_removers_end(rig, rejoining(false), kill).await < Duration::from_secs(90));
+        });
+    }
 }
 
 #[test]

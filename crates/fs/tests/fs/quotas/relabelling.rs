@@ -152,3 +152,30 @@ fn a_file_with_names_on_both_sides_is_charged_to_the_tree_and_can_be_renamed_on_
         test.await;
     });
 }
+
+/// Its kernel makes no other move between directories meanwhile.
+#[test]
+fn a_folder_that_is_moved_during_a_count_is_not_counted_inside_its_rename() {
+    allmend_env::known_bug("renames-of-directories-queue-for-one-turn", "the rename took", || {
+        on_volume(256 * MIB, async |rig| {
+            let test = rig.mount().await.run(async |fs| {
+                let top = mkdir(fs, fs.root(), "show").await;
+                let [folder, done] = [mkdir(fs, top, "folder").await, mkdir(fs, top, "done").await];
+                for shot in 0..100 {
+                    mkdir(fs, folder, &shot.to_string()).await;
+                }
+                let slow = Fault::Delay(Duration::from_millis(100));
+                allmend_env::sim::on_failpoint(move |_, name| {
+                    (name == "fs.quota.between_steps").then_some(slow)
+                });
+                fs.set_quota(top, files(1000)).await.unwrap();
+                sleep(Duration::from_secs(3)).await;
+                let began = allmend_env::now();
+                fs.rename(top, b"folder", done, b"folder", Rename::Replace).await.unwrap();
+                assert!(began.elapsed() < Duration::from_secs(1), "the rename took {:?}", began.elapsed());
+                until_relabelled(fs).await;
+            });
+            test.await;
+        });
+    });
+}

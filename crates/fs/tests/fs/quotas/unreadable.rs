@@ -96,3 +96,18 @@ fn a_quota_whose_top_cannot_be_read_is_not_shown_as_removed() {
         rig.refuse_reads([]);
     });
 }
+
+#[test]
+fn a_full_tree_takes_no_more_for_a_nodes_own_corrupt_counters() {
+    allmend_env::known_bug("an-unread-counter-stayed-zero", "the tree has passed its limit", || {
+        on_volume(256 * MIB, async |rig| {
+            let node = rig.mount().await;
+            let top = limited(&node, "show", bytes(20 * MIB)).await;
+            node.run(async move |fs| put(fs, top, "old", &vec![1; 18 << 20]).await.unwrap()).await;
+            rig.unmount(&node).await;
+            rig.flip_bit(counters(rig, Slot(0)).await);
+            let write = rig.mount().await.run(async move |fs| put(fs, top, "new", &vec![1; 10 << 20]).await);
+            assert!(write.await.is_err(), "the tree has passed its limit");
+        });
+    });
+}

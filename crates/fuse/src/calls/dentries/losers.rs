@@ -7,7 +7,8 @@
 //! 3. If that comes back later, and he can have neither pledges nor the turn, he is told `ENOENT`: that was true during his call.
 //!
 //! No request says that a call has ended. So that excuse lasts only while his requests are those of one rename: a walk that finds every
-//! name, a lookup of the old name, and one of the new.
+//! name, a lookup of the old name, and one of the new. The kernel asks again for a name whose dentry was wrong, and then it may be back.
+//! That is the same call if the directory's gate has stayed closed, since another would have begun with a check.
 
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
@@ -73,8 +74,8 @@ enum Stage {
     Walking,
     AtSource(Name),
     AtTarget(Name),
-    /// The lookup of this name has failed the call.
-    Failed(Name),
+    /// The lookup of this name has found nothing, while its directory had this [closed gate](crate::cache::inodes::Inode::closed_gate).
+    Failed(Name, Option<Instant>),
 }
 
 impl Losers {
@@ -102,12 +103,20 @@ impl Losers {
         self.0.borrow_mut().remove(&thread);
     }
 
-    /// Notes a request of `thread`, which may be the lookup of a `name`. True if that shows that its rename has ended.
-    pub fn begins_another_call(&self, thread: u32, name: Option<&Name>) -> bool {
+    /// Notes a request of `thread`, which may be the lookup of a `name` behind a closed `gate`. True if that shows that its rename
+    /// has ended.
+    pub fn begins_another_call(&self, thread: u32, name: Option<&Name>, gate: Option<Instant>) -> bool {
         let mut losers = self.0.borrow_mut();
         let Some(loser) = losers.get_mut(&thread) else { return false };
         let has_ended = match (&loser.stage, name) {
-            (Stage::Failed(last), name) => name != Some(last),
+            (Stage::Failed(last, Some(closed)), Some(name))
+                if name == last && *name == loser.source && gate == Some(*closed) =>
+            {
+                reached("a loser asked again for his old name");
+                loser.stage = Stage::Walking;
+                false
+            }
+            (Stage::Failed(last, _), name) => name != Some(last),
             (Stage::AtTarget(last), Some(name)) => name != last,
             // No check comes between the two names, so that was a namesake on the way.
             (Stage::AtSource(_), None) => {
@@ -116,20 +125,20 @@ impl Losers {
             }
             _ => false,
         };
-        if has_ended || matches!(loser.stage, Stage::Failed(_)) {
+        if has_ended || matches!(loser.stage, Stage::Failed(..)) {
             losers.remove(&thread);
         }
         has_ended
     }
 
     /// Notes the answer to a lookup of `name`.
-    pub fn looked_up(&self, thread: u32, name: Name, is_found: bool) {
+    pub fn looked_up(&self, thread: u32, name: Name, is_found: bool, gate: Option<Instant>) {
         let mut losers = self.0.borrow_mut();
         let Some(loser) = losers.get_mut(&thread) else { return };
         loser.stage = match &loser.stage {
             Stage::AtSource(source) if *source != name => Stage::AtTarget(name),
             Stage::AtTarget(_) => return,
-            _ if !is_found => Stage::Failed(name),
+            _ if !is_found => Stage::Failed(name, gate),
             // The second walk may have led to another directory.
             _ if name.1 == loser.source.1 => Stage::AtSource(name),
             _ => return,

@@ -75,7 +75,7 @@ impl Adapter {
         let is_source = |(source, file): &&(Name, FileId)| {
             source != target && is_refused(*file) && endings == [ending(&source.1), ending(&target.1)]
         };
-        let Some((source, file)) = sources.iter().find(is_source) else { return Ok(false) };
+        let Some((source, _)) = sources.iter().find(is_source) else { return Ok(false) };
         let Some(dir) = self.file_of(source.0) else { return Ok(false) };
         // A second try that is refused in turn sends no request, so its thread would go on finding private inodes.
         if self.fs.resolve(dir, &source.1).await.is_ok_and(|(now, _)| now.is_some_and(is_refused)) {
@@ -88,8 +88,9 @@ impl Adapter {
         }
         reached("a rename was kept from being judged by two moments");
         // If this may be the target, its absence does not show that the call has lost its file. Nor does a guess at the source
-        // justify the move of a directory without the turn.
-        let aim = (!are_alike && !file.is_directory()).then(|| (source.clone(), None));
+        // justify the move of a directory without the turn, and the true source may be a namesake of the one that has gone.
+        let may_move_directory = sources.iter().any(|(it, file)| it.1 == source.1 && file.is_directory());
+        let aim = (!are_alike && !may_move_directory).then(|| (source.clone(), None));
         self.expect_second_try(request, source.0, aim);
         Err(match are_alike {
             true => self.retries.send_back(request, target, std::iter::empty()),

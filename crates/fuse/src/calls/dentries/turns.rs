@@ -316,7 +316,10 @@ impl Adapter {
         let name =
             request.clone().take_name().ok().filter(|_| opcode == Lookup).map(|it| (request.inode(), it));
         let losers = &self.turns.losers;
-        if losers.begins_another_call(thread, name.as_ref()) {
+        let (dir, is_at_source) =
+            (request.inode(), name.as_ref().is_some_and(|name| losers.is_at_source(thread, name)));
+        let closed_gate = || self.cache.inode(dir).filter(|it| it.file.id.is_directory())?.closed_gate();
+        if losers.begins_another_call(thread, name.as_ref(), closed_gate()) {
             self.retries.end(thread);
         }
         let sent_back = self.turns.sent_back.borrow().get(&thread).cloned();
@@ -332,7 +335,7 @@ impl Adapter {
         if !is_on_its_way || !losers.may_be_walking(thread) {
             self.turns.sent_back.borrow_mut().remove(&thread);
         }
-        if name.as_ref().is_some_and(|name| losers.is_at_source(thread, name)) {
+        if is_at_source {
             failpoint("fuse.turn.loser_at_source").await;
         }
         let reservation = self.turns.reserved_for(thread);
@@ -352,7 +355,7 @@ impl Adapter {
             if let (Some((.., Some(way))), Ok(Reply::Entry(entry))) = (&sent_back, &answer) {
                 self.note_step(way, &name, entry.inode());
             }
-            losers.looked_up(thread, name, answer.is_ok() && !is_absence(&answer));
+            losers.looked_up(thread, name, answer.is_ok() && !is_absence(&answer), closed_gate());
             if !losers.may_be_walking(thread) {
                 self.turns.sent_back.borrow_mut().remove(&thread);
             }
