@@ -239,6 +239,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 [The known issues](../docs/known-issues.md), [the rare bugs](../tests/known-bugs/rare.md) or the entry itself says what is left of each.
 
 - [A successor gave a directory before it was listed there](bugs/a-successor-gave-a-directory-before-it-was-listed.md)
+- [The trash went for the space of closed files that were being spared](bugs/the-trash-went-for-spared-files.md)
 - [A quota refused for the deleted files of a node that had gone](bugs/a-quota-refused-for-a-departed-nodes-deleted-files.md)
 - [A racing rename of a directory said `ESTALE`](bugs/a-racing-rename-said-estale.md)
 - [A counter that could not be read stayed zero](bugs/an-unread-counter-stayed-zero.md)

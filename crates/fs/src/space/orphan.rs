@@ -460,6 +460,9 @@ impl Allocator {
             }
             _ => self.orphans.in_doubt.borrow_mut().remove(&file),
         };
+        if matches!(outcome, Ok(Outcome::InUse | Outcome::Done) | Err(_)) {
+            self.orphans.spared.forget_blocks(file);
+        }
         match outcome {
             Ok(Outcome::InUse) => self.orphans.spared.note_open(file),
             Ok(Outcome::Done) => {

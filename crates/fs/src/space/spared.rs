@@ -4,7 +4,8 @@
 //! pins, but can lose them with its keepers. So for a while no orphan is freed that the node can have heard of. A shortage
 //! ends that for the files of which there is no pin. The others go only as a last resort, and a full quota or thin disk never
 //! gets those that were seen open.
-//! A file that is freed too soon fails its programs, loudly.
+//! A file that is freed too soon fails its programs, loudly. The trash cannot be had back either, so while the spared files have
+//! the space that is lacking, calls wait and the trash stays.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -40,6 +41,9 @@ const OF_DISK: Insistence = Insistence { lasting: Duration::from_secs(6), pause_
 const SHORT_ROUNDS: u64 = 2;
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
+/// How often a shortage that waits for the spared files adds them up.
+const ADD_UP_EVERY: Duration = Duration::from_millis(100);
+
 #[derive(Default)]
 pub(crate) struct Spared {
     /// Whether this node rejoins. Where the view cannot say who does, all are taken to be like this one.
@@ -55,6 +59,8 @@ pub(crate) struct Spared {
     /// When each file was first found closed. Later deaths do not count for it, so none is spared for ever.
     /// `None` once a shortage has asked for it.
     closed_at: RefCell<FxHashMap<FileId, Option<Instant>>>,
+    /// How many blocks each had when it was last spared, until it is freed, is found open or cannot be freed.
+    blocks: RefCell<FxHashMap<FileId, u64>>,
     were_open: RefCell<FxHashSet<FileId>>,
     /// Those that a shortage has asked for, unless a dead node turns out to have had them.
     wanted: RefCell<FxHashSet<FileId>>,
@@ -96,12 +102,26 @@ impl Spared {
 
     /// Whether `file` is being spared.
     pub(super) fn keeps(&self, file: FileId) -> bool {
-        self.is_on() && matches!(self.closed_at.borrow().get(&file), Some(Some(_)))
+        let Some(closed_at) = self.closed_at.borrow().get(&file).copied().flatten() else { return false };
+        self.is_on()
+            && (self.is_in_transit.get() || self.deaths.borrow().iter().any(|(_, seen)| *seen <= closed_at))
     }
 
-    /// Whether [`Self::yield_to_quota`] would end that.
+    pub(crate) fn note_blocks(&self, file: FileId, blocks: u64) {
+        self.blocks.borrow_mut().insert(file, blocks);
+    }
+
+    pub(super) fn forget_blocks(&self, file: FileId) {
+        self.blocks.borrow_mut().remove(&file);
+    }
+
+    pub(super) fn blocks(&self) -> u64 {
+        self.blocks.borrow().values().sum()
+    }
+
+    /// Whether `file` has been spared, and [`Self::yield_to_quota`] would end that.
     pub(crate) fn would_yield(&self, file: FileId) -> bool {
-        self.may_yield(file) && self.keeps(file)
+        self.may_yield(file) && matches!(self.closed_at.borrow().get(&file), Some(Some(_)))
     }
 
     /// Stops sparing `files`, whose quota is running out. Returns those that must be asked for again: a node that has died
@@ -222,10 +242,8 @@ impl Allocator {
         if !self.may_interest_a_successor(file) {
             return false;
         }
-        let closed_at = *spared.closed_at.borrow_mut().entry(file).or_insert(Some(now()));
-        closed_at.is_some_and(|closed_at| {
-            spared.is_in_transit.get() || spared.deaths.borrow().iter().any(|(_, seen)| *seen <= closed_at)
-        })
+        spared.closed_at.borrow_mut().entry(file).or_insert(Some(now()));
+        spared.keeps(file)
     }
 
     /// Stops sparing `which` of the orphans that are listed now. False if none was being spared.
@@ -256,7 +274,7 @@ impl Allocator {
     }
 
     /// For a round that has found too little. A file that a job may have open goes only when the trash has gone, and when its
-    /// successor has had some time. No call is refused meanwhile, unless the trash has something to give.
+    /// successor has had some time. No call is refused meanwhile, unless the trash may give way to it.
     pub(super) fn sacrifice_for_space(&self) {
         if !self.sacrifice(Sacrifice::Unpinned) || self.ledger.borrow().orphans() == 0 {
             return;
@@ -264,10 +282,14 @@ impl Allocator {
         let allocator = self.strong();
         self.leave_to_task(self.superblock.root(), Prize::Spared, async move {
             if allocator.needs_last_resort().await && allocator.sacrifice(Sacrifice::All) {
-                allocator.sweep_all(Busy::Skip).await;
-                allocator.outlast_all_freeing().await;
+                allocator.free_all().await;
             }
         });
+    }
+
+    async fn free_all(&self) {
+        self.sweep_all(Busy::Skip).await;
+        self.outlast_all_freeing().await;
     }
 
     async fn needs_last_resort(&self) -> bool {
@@ -275,12 +297,19 @@ impl Allocator {
             Ok(files) => files.is_trash_empty().await,
             Err(_) => false,
         };
+        let is_short = || now() < self.pool.scarce_until.get() && self.is_trading();
         if !is_trash_empty().await {
+            // Only then is it known what is spared.
+            self.free_all().await;
+            while is_short() && self.orphans.spared.blocks() >= self.blocks_kept_from_trash() {
+                reached("the trash stayed while deleted files were spared");
+                sleep(ADD_UP_EVERY).await;
+            }
             return false;
         }
         let (due, first_round) = (self.orphans.spared.reopened_by(), self.lock_waits.round());
         let stays_short = async |rounds_from| loop {
-            if now() >= self.pool.scarce_until.get() || !self.is_trading() {
+            if !is_short() {
                 return false;
             } else if now() >= due && self.lock_waits.round() >= rounds_from + SHORT_ROUNDS {
                 return true;

@@ -21,10 +21,12 @@ use tokio::sync::Notify;
 
 use super::Allocator;
 use crate::peers::Question;
+use crate::quota::Sweep;
 use crate::volume::NoAnswer;
 use crate::{Error, Result};
 
-const UNMAPPED: Question<(), ()> = Question::new(Channel::Unmapped).since(13);
+/// The answer is how many blocks the node spares for a successor.
+const UNMAPPED: Question<(), u64> = Question::new(Channel::Unmapped).since(13);
 
 /// After so many hurried rounds a node has unmapped what was free: that ages for two in the pool, and for two more if it goes to a group.
 const UNMAP_ROUNDS: u64 = 5;
@@ -142,21 +144,32 @@ impl Allocator {
     }
 
     /// Whether a disk that was found full at `refused_at` still is, once every member has unmapped what is free. Until then
-    /// its storage may be taken only by deleted files.
-    pub(crate) async fn stays_full(&self, refused_at: Instant) -> bool {
+    /// its storage may be taken only by deleted files. So it may while `spared_min` blocks or more are spared for a successor.
+    pub(crate) async fn stays_full(&self, refused_at: Instant, spared_min: u64) -> bool {
         let (vain_rooms, room_at) = self.refusals.vain_rooms.get();
         if refused_at <= room_at {
             return false;
         }
         let vain_rooms = if room_at.elapsed() < HOPE_FOR { vain_rooms } else { 0 };
-        let ask = async |node| match node == self.cluster.me() {
-            true => self.unmap_what_is_free().await,
-            false if self.ask(node, UNMAPPED, &()).await == Err(NoAnswer::TooOld) => {
-                env::sleep(UNMAPPING_USUALLY).await
+        let spared = Cell::new(0u64);
+        let ask = async |node| {
+            let answer = match node == self.cluster.me() {
+                true => Ok(self.unmap_what_is_free().await),
+                false => self.ask(node, UNMAPPED, &()).await,
+            };
+            match answer {
+                Ok(blocks) => spared.update(|sum| sum.saturating_add(blocks)),
+                // Its deleted files have yet to be adopted.
+                Err(NoAnswer::Gone) => spared.set(u64::MAX),
+                Err(NoAnswer::TooOld) => env::sleep(UNMAPPING_USUALLY).await,
+                Err(_) => {}
             }
-            false => {}
         };
         env::pause_for(UNMAPPING_MAX, join_all(self.members().into_iter().map(ask))).await;
+        if spared.get() >= spared_min {
+            env::reached("the trash stayed while deleted files were spared");
+            return false;
+        }
         // The first trial to end may have begun before.
         for _ in 0..2 {
             let before = self.journal.disk_full_at();
@@ -172,14 +185,20 @@ impl Allocator {
         is_full
     }
 
-    /// It also returns if nobody has said for a while that the disk is full.
-    async fn unmap_what_is_free(&self) {
+    /// Says how many blocks it has had to leave to spared files. It also returns if nobody has said for a while that the disk is full.
+    async fn unmap_what_is_free(&self) -> u64 {
         self.hear_that_disk_is_full();
-        let rounds = &self.pool.full_elsewhere.unmap_rounds;
-        let enough = rounds.get() + UNMAP_ROUNDS;
-        while rounds.get() < enough && self.is_room_wanted() && self.background_turn().is_some() {
+        let is_wanted = || self.is_room_wanted() && self.background_turn().is_some();
+        while self.has_leftovers() && is_wanted() {
+            self.hurry_leftovers();
             env::sleep(RETRY_PAUSE).await;
         }
+        let (rounds, spared) = (&self.pool.full_elsewhere.unmap_rounds, self.orphans.spared.blocks());
+        let enough = rounds.get() + UNMAP_ROUNDS;
+        while rounds.get() < enough && is_wanted() {
+            env::sleep(RETRY_PAUSE).await;
+        }
+        spared.max(self.orphans.spared.blocks())
     }
 
     /// Takes a write out of the disk's cache, if its `error` was that the disk is full. Nothing in `extent` may count as

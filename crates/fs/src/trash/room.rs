@@ -1,7 +1,8 @@
 //! Giving up the trash early, for space. The oldest records of all bins go first, and one node at a time takes them.
 //!
 //! A call that has been refused has a bounded part freed, and tries again. Nothing goes on what another node has said of the
-//! disk, nor on an estimate of how full the volume is, nor for a thin disk that free space has filled.
+//! disk, nor on an estimate of how full the volume is, nor for a thin disk that free space has filled,
+//! nor for the space of deleted files that are spared for a successor.
 
 use std::time::Duration;
 
@@ -99,7 +100,7 @@ impl Fs {
             Some((blocks, at)) if at.elapsed() < SOON_FULL_AGAIN => PORTION_BLOCKS_MAX.min(2 * blocks),
             _ => PORTION_BLOCKS_MIN,
         };
-        if !self.finds_trash_empty().await && !self.stays_full(refused_at).await {
+        if !self.finds_trash_empty().await && !self.stays_full(refused_at, PORTION_BLOCKS_MIN).await {
             return Ok(true);
         }
         let mut given = 0;

@@ -162,7 +162,7 @@ fn a_folder_that_is_moved_during_a_count_is_not_counted_inside_its_rename() {
                 let top = mkdir(fs, fs.root(), "show").await;
                 let [folder, done] = [mkdir(fs, top, "folder").await, mkdir(fs, top, "done").await];
                 for shot in 0..100 {
-                    mkdir(fs, folder, &shot.to_string()).await;
+                    put(fs, mkdir(fs, folder, &shot.to_string()).await, "frame", b"").await.unwrap();
                 }
                 let slow = Fault::Delay(Duration::from_millis(100));
                 allmend_env::sim::on_failpoint(move |_, name| {

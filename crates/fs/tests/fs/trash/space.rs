@@ -5,6 +5,7 @@ use futures::future::join_all;
 
 use super::restoring::in_show;
 use super::*;
+use crate::successors::rejoining;
 
 /// Makes a file that leaves the volume 99.5% full.
 async fn nearly_fill(fs: &Fs, dir: FileId, name: &str) {
@@ -191,10 +192,77 @@ fn the_trash_does_not_give_way_to_deleted_files_that_are_spared_for_a_successor(
     });
 }
 
+/// A node that rejoins makes 80 MiB of scratch files, and is killed. They are removed by it just before, or by the writer `later`.
+fn write_into_the_space_of_spared_files(is_thin: bool, later: bool, has_successor: bool) {
+    on_volume(if is_thin { 64 << 30 } else { 256 * MIB }, async |rig| {
+        let (writer, doomed) = (rig.mount().await, rig.mount_with(rejoining(false)).await);
+        let remove_shot = writer.run(async |fs| {
+            let top = show(fs, WEEK).await;
+            put(fs, top, "shot", &noise(1, 30 * MIB)).await.unwrap();
+            fs.unlink(top, b"shot").await.unwrap();
+        });
+        remove_shot.await;
+        let make = doomed.run(async move |fs| {
+            for name in ["0", "1"] {
+                put(fs, fs.root(), name, &vec![1; 40 << 20]).await.unwrap();
+            }
+        });
+        make.await;
+        sleep(SWEPT).await;
+        match is_thin {
+            true => rig.disk.set_backing_bytes(rig.disk.mapped_bytes() + 10 * MIB),
+            false => writer.run(async |fs| leave_free(fs, 10 * MIB).await).await,
+        }
+        let remove = async |fs: &Fs| {
+            for name in [b"0", b"1"] {
+                fs.unlink(fs.root(), name).await.unwrap();
+            }
+            fs.sync().await.unwrap();
+        };
+        if !later {
+            doomed.run(remove).await;
+        }
+        rig.kill(&doomed);
+        if has_successor {
+            rig.mount_with(rejoining(true)).await.run(async |fs| fs.reopened()).await;
+        }
+        if later {
+            sleep(2 * SWEPT).await;
+            writer.run(remove).await;
+        }
+        let write = writer.run(async |fs| {
+            put(fs, fs.root(), "next", &vec![2; 60 << 20]).await.unwrap();
+            listed(fs, &Root, "show").await
+        });
+        assert_eq!(write.await, ["/shot"], "thin: {is_thin}, later: {later}, successor: {has_successor}");
+    });
+}
+
+async fn leave_free(fs: &Fs, bytes: u64) {
+    let (ballast, free) =
+        (create(fs, fs.root(), "ballast").await.unwrap(), fs.statfs().await.unwrap().free_blocks);
+    let reserve = allmend_fs::Allocate::Reserve { keep_size: false };
+    fs.allocate(&ballast, reserve, 0, free * 4096 - bytes).await.unwrap();
+}
+
+#[test]
+fn nor_when_a_writer_needs_their_space() {
+    for (later, has_successor) in [(false, false), (false, true), (true, false), (true, true)] {
+        write_into_the_space_of_spared_files(false, later, has_successor);
+    }
+}
+
+#[test]
+fn nor_when_a_writer_needs_their_storage() {
+    for (later, has_successor) in [(false, false), (false, true), (true, false), (true, true)] {
+        write_into_the_space_of_spared_files(true, later, has_successor);
+    }
+}
+
 #[test]
 fn a_writer_takes_the_trash_before_a_file_that_a_successor_may_open_again() {
     on_volume(256 * MIB, async |rig| {
-        let (writer, doomed) = (rig.mount().await, rig.mount_with(crate::successors::rejoining(false)).await);
+        let (writer, doomed) = (rig.mount().await, rig.mount_with(rejoining(false)).await);
         let top = writer.run(async |fs| show(fs, WEEK).await).await;
         let hold = doomed.run(async |fs| {
             let file = put(fs, fs.root(), "scratch", &noise(1, MIB)).await.unwrap();
@@ -213,7 +281,7 @@ fn a_writer_takes_the_trash_before_a_file_that_a_successor_may_open_again() {
             }
         });
         render.await;
-        let heir = rig.mount_with(crate::successors::rejoining(true)).await;
+        let heir = rig.mount_with(rejoining(true)).await;
         heir.run(async move |fs| assert!(contents(fs, scratch).await == noise(1, MIB))).await;
     });
 }
