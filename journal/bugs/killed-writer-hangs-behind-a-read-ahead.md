@@ -24,6 +24,14 @@ since the next reader may fill them. A first attempt left it there, and one run 
 
 A look at `/proc` every 200 ms for each read that has waited that long.
 
+## If the reader lives on
+
+A tester (a model) showed that the writer still hung then. Now any read-ahead fails 0.2 s after the lease has ended, if its file is open for writing on that node. The test is `so_it_can_if_that_job_lives_on_and_that_still_gets_its_bytes`.
+
+The kernel then reads those pages one by one, which is up to 8 MiB for each reader in an outage. That is why a read-ahead that is merely slow is kept, and so is one whose file has no writer.
+
+A killed writer still waits for a single page that a living job has asked for, since that job [would get the error](killed-job-waits-behind-anothers-call.md). It also waits for a read-ahead while the node has its lease, or while the mount has no node.
+
 ## Open: on one machine the test never saw its writer wait
 
 On a quiet machine with 32 cores the test failed three times of three, with "gave up waiting for the writer to wait". That is before the kill

@@ -155,7 +155,7 @@ impl Filled {
         self.sum.get().min(end - start)
     }
 
-    pub(super) fn touches(&self, bytes: &Range<u64>) -> bool {
+    pub fn touches(&self, bytes: &Range<u64>) -> bool {
         let (start, end) = self.bytes.get();
         start.max(bytes.start) < end.min(bytes.end)
     }
@@ -392,6 +392,11 @@ impl Cache {
         file.pages().were_dropped.update(|were| were && file.is_mapped());
         file.pages().mappers.update(|count| count + 1);
         Mapper(file.clone())
+    }
+
+    /// Whether a fill of so many `bytes` surely is one. No caller sees it fail: that unlocks its pages, and the kernel asks again for one of them.
+    pub fn is_read_ahead(&self, bytes: u64) -> bool {
+        bytes > self.kernel.page_bytes()
     }
 
     /// Notes a `READ` that has locked all the pages of `bytes`.

@@ -10,7 +10,8 @@
 //!
 //! The kernel tells of a signal by `INTERRUPT`. It sends none for the `FLUSH` with which a process closes its files
 //! as it dies, so the sender of every slow `FLUSH` is watched too. So is that of a `READ` into the page cache: nobody
-//! waits for a read-ahead, but its locked pages hold up a write or a truncation that no signal can end.
+//! waits for a read-ahead, but its locked pages hold up a write or a truncation that no signal can end. For the same
+//! reason a read-ahead is given up in an outage of the disk, whoever has sent it, if its file is open for writing here.
 //!
 //! A `LOOKUP` of the node's own walks (`following`) keeps its directory locked in the kernel, and no signal ends a wait
 //! for that lock either. Nobody kills a walk, so a slow one is abandoned in any case, and tried again.
@@ -42,6 +43,9 @@ const TELLING_MAX: Duration = Duration::from_millis(400);
 /// How much longer it is kept for the sake of its own.
 const ENDING_MAX: Duration = Duration::from_millis(200);
 
+/// How long after the lease's end a read-ahead may keep a writer waiting. Its pages are then read one by one.
+const OUTAGE_AFTER: Duration = Duration::from_millis(200);
+
 /// Whether kernels may have to hear of what such a call does.
 fn changes_file(opcode: Opcode) -> bool {
     matches!(opcode, Opcode::Write | Opcode::Copy | Opcode::Fallocate | Opcode::Setattr)
@@ -65,7 +69,8 @@ pub struct Waiting {
     flush: Option<FlushIn>,
     /// The directory to which a rename goes.
     new_parent: Option<NodeId>,
-    fills_pages: bool,
+    /// How many bytes of pages it fills.
+    fill: Option<u64>,
     saves_pages: bool,
     /// For a lookup of one of our own walks, when its time is up.
     deadline: Cell<Option<Instant>>,
@@ -80,8 +85,8 @@ impl Waiting {
         let flush = if opcode == Opcode::Flush { request.peek().ok() } else { None };
         let new_parent =
             request.peek().ok().filter(|_| matches!(opcode, Opcode::Rename | Opcode::Rename2)).map(NodeId);
-        let is_cached = |read: TransferIn| read.flags & TRANSFER_LOCK_OWNER == 0;
-        let fills_pages = opcode == Opcode::Read && request.peek().is_ok_and(is_cached);
+        let is_fill = |read: &TransferIn| opcode == Opcode::Read && read.flags & TRANSFER_LOCK_OWNER == 0;
+        let fill = request.peek().ok().filter(is_fill).map(|read| read.size.into());
         let is_mapped = |write: TransferIn| write.flags & WRITE_CACHE != 0;
         let saves_pages = opcode == Opcode::Write && request.peek().is_ok_and(is_mapped);
         let (deadline, interrupt, signalled, is_abandoned) = Default::default();
@@ -90,7 +95,7 @@ impl Waiting {
             header: request.header,
             flush,
             new_parent,
-            fills_pages,
+            fill,
             saves_pages,
             deadline,
             interrupt,
@@ -201,6 +206,10 @@ impl Adapter {
                     self.abandon(&waiting);
                     call.await;
                 }
+                () = self.read_ahead_overdue(&waiting) => {
+                    self.abandon(&waiting);
+                    call.await;
+                }
             }
             self.interrupts.waiting.borrow_mut().remove(&header.unique);
         }
@@ -209,7 +218,7 @@ impl Adapter {
     async fn sender_killed(&self, waiting: &Waiting, thread: u32) {
         match waiting.opcode {
             Opcode::Flush => {}
-            Opcode::Read if waiting.fills_pages => {}
+            Opcode::Read if waiting.fill.is_some() => {}
             // Any signal ends a wait for a lock, and a release has no sender.
             Opcode::Setlkw | Opcode::Release | Opcode::Releasedir => pending().await,
             _ => waiting.signalled.notified().await,
@@ -217,7 +226,7 @@ impl Adapter {
         if now() >= self.interrupts.hurried_until.get() {
             sleep(self.cache.kernel.grace()).await;
         }
-        self.cache.kernel.killed(thread, waiting.fills_pages).await;
+        self.cache.kernel.killed(thread, waiting.fill.is_some()).await;
         waiting.interrupt.raise_and_wait().await;
         if let Some(acted) = waiting.interrupt.acted().filter(|_| changes_file(waiting.opcode)) {
             allmend_env::reached("a killed caller had changed a file");
@@ -240,6 +249,21 @@ impl Adapter {
         };
         sleep_until(first.expect("this one has a deadline")).await;
         allmend_env::reached("a walk was given up");
+    }
+
+    async fn read_ahead_overdue(&self, waiting: &Waiting) {
+        if !waiting.fill.is_some_and(|bytes| self.cache.is_read_ahead(bytes)) {
+            return pending().await;
+        }
+        let (cluster, inode) = (self.fs.cluster(), NodeId(waiting.header.node));
+        loop {
+            sleep_until(cluster.lease_end().max(now()) + OUTAGE_AFTER).await;
+            if cluster.lease_end() + OUTAGE_AFTER <= now()
+                && self.cache.inode(inode).is_some_and(|inode| inode.writers.get() > 0)
+            {
+                return allmend_env::reached("a read-ahead was given up");
+            }
+        }
     }
 
     /// The call may be held up until long after its caller has gone, with the file extended already.
@@ -273,7 +297,7 @@ impl Adapter {
         self.cache
             .kernel
             .reply(waiting.header.unique, if is_made { Ok(Reply::Empty) } else { Err(Errno::INTR) });
-        if waiting.fills_pages
+        if waiting.fill.is_some()
             && let Ok(inode) = self.inode(NodeId(waiting.header.node))
         {
             inode.file.pages().abandon_read(waiting.header.unique);
