@@ -793,6 +793,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [The simulator logged in while both controllers were away](bugs/the-simulator-logged-in-during-a-failover.md)
 - [A short torture failed by chance, with nothing broken](bugs/torture-ended-before-its-checks-had-run.md)
 - [Torture took the walk of a deep path as one step](bugs/torture-took-a-walk-as-one-step.md)
+- [Torture misjudged two refusals of a dead mount](bugs/torture-misjudged-two-refusals-of-a-dead-mount.md)
 - [Torture wanted all of a read that a death had cut short](bugs/torture-wanted-all-of-a-read-cut-short.md)
 - [A URL with portals of two LUNs reached either, at random](bugs/two-luns-in-one-url.md)
 - [`umount` returned before the last changes were durable](bugs/umount-returned-before-durability.md)

@@ -143,8 +143,8 @@ impl Client {
         self.record(object, call, span, result.unwrap_or_else(|error| failed(&error)))
     }
 
-    /// As [`Client::call`], for a read that may be cut short. The error that excuses it is recorded as a failed
-    /// call too, so the excuse holds only on a node that really was struck.
+    /// As [`Client::call`], for one with a read that may be cut short. The error that excuses it is recorded as a failed
+    /// read, so the excuse holds only on a node that really was struck.
     pub fn call_reading(
         &mut self,
         object: Object,
@@ -153,8 +153,11 @@ impl Client {
     ) -> Step {
         let mut excuse = None;
         let (result, span) = self.timed(|| action(&mut excuse));
-        self.record(object, call, span, result.unwrap_or_else(|error| failed(&error)))?;
-        excuse.map_or(Ok(()), |error| self.record(object, call, span, failed(&error)).map(drop))
+        if result.is_ok() || excuse.is_none() {
+            self.record(object, call, span, result.unwrap_or_else(|error| failed(&error)))?;
+        }
+        let read = Call::Chore(Chore::Read);
+        excuse.map_or(Ok(()), |error| self.record(self.chores, read, span, failed(&error)).map(drop))
     }
 
     /// Makes and records a call that need only succeed.

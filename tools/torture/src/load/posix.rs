@@ -19,7 +19,7 @@ const PAGE_BYTES: usize = 4096;
 /// What a call on a dead mount fails with.
 pub const DEAD_MOUNT_ERRNOS: [Errno; 3] = [Errno::NOTCONN, Errno::CONNABORTED, Errno::IO];
 
-/// How the mount failed just after a read came short, if it did.
+/// How the mount failed a read, or the one just after a read that came short.
 pub type Excuse = Option<io::Error>;
 
 /// Turns ENOENT and EEXIST into answers, since they say whether a name exists. Any other error is a failure.

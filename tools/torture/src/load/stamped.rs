@@ -43,7 +43,9 @@ type Found = io::Result<Result<Stamp, String>>;
 
 pub fn read_stamp(root: &File, path: &str, excuse: &mut Excuse) -> Found {
     let file = open_at(root, path, OFlags::RDONLY)?;
-    let bytes = read_once(&file, READ_LIMIT_BYTES)?;
+    // The read gate has an error that no lookup may give, so this step is judged by itself.
+    let bytes = read_once(&file, READ_LIMIT_BYTES)
+        .inspect_err(|error| *excuse = error.raw_os_error().map(io::Error::from_raw_os_error))?;
     Ok(identify(&bytes).or_else(|wrong| cut_short(&file, &bytes, excuse).ok_or(wrong)))
 }
 

@@ -87,3 +87,26 @@ fn changes_behind_the_clients_backs_are_caught() {
         "{report}"
     );
 }
+
+#[test]
+fn a_lookup_whose_read_fails_is_recorded_as_that_read() {
+    let dir = tempfile::tempdir_in("/dev/shm").unwrap();
+    let (load, batches) = Load::new(1, 1, Clock::start(), Extras::default());
+    let mount = Mount { node: 0, life: LifeId(0), dir: dir.path().into(), takes_stores: false };
+    fs::create_dir_all(mount.root().join("unreadable")).unwrap();
+    fs::write(mount.root().join("file"), "").unwrap();
+    load.set_mount(0, Some(mount.clone()));
+    let look_up = |client: &mut Client| {
+        let (root, call) = (client.root.clone(), Call::Lookup { name: 0 });
+        for path in ["unreadable", "file/below"] {
+            let find = |excuse: &mut _| stamped::to_answer(stamped::read_stamp(&root, path, excuse));
+            assert!(client.call_reading(history::Object::Asset(0), call, find).is_err());
+        }
+        Ok(())
+    };
+    _ = load.errand(&mount, look_up).receiver.recv();
+    load.close_history();
+    let failures = batches.into_iter().flatten().filter(Op::failed).map(|op| (op.call, op.answer));
+    let read = (Call::Chore(history::Chore::Read), Answer::Failed(libc::EISDIR));
+    assert_eq!(Vec::from_iter(failures), [read, (Call::Lookup { name: 0 }, Answer::Failed(libc::ENOTDIR))]);
+}

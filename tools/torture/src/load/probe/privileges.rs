@@ -16,6 +16,14 @@ const CAPABILITY: &str = "security.capability";
 /// The right to bind low ports, as revision 2 encodes it.
 const BIND_SERVICE: [u8; 20] = [0, 0, 0, 2, 0, 4, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
 
+/// The kernel refuses him by itself, on a dead mount too (`setattr_prepare`). So that is an answer only if the mount still gives one.
+fn may_stranger_chmod(file: &File, mode: Mode) -> Result<bool, Errno> {
+    match sys::as_user(STRANGER, || fchmod(file, mode)) {
+        Err(Errno::PERM) => fstat(file).map(|_| false),
+        changed => changed.map(|()| true),
+    }
+}
+
 /// The stranger has the file, or its group has, until another node takes it away.
 pub fn former_owner(probe: &mut Probe) -> Played {
     const MODE: Mode = Mode::from_raw_mode(0o040);
@@ -33,10 +41,7 @@ pub fn former_owner(probe: &mut Probe) -> Played {
                 if is_allowed {
                     probe.expect(loser, "fstat", Ok(id), |_| fstat(&files[loser]).map(|is| is.st_uid))?;
                 }
-                let may_chmod = |_: &_| match sys::as_user(STRANGER, || fchmod(&files[loser], MODE)) {
-                    Err(Errno::PERM) => Ok(false),
-                    changed => changed.map(|()| true),
-                };
+                let may_chmod = |_: &_| may_stranger_chmod(&files[loser], MODE);
                 probe.expect(loser, "chmod, as a stranger", Ok(is_allowed), may_chmod)?;
             } else {
                 let due = if is_allowed { Ok(()) } else { Err(Errno::ACCESS) };
@@ -82,10 +87,7 @@ pub fn present_owner(probe: &mut Probe) -> Played {
         probe.call(giver, &format!("chown {owner}"), chown)?;
         let outcome = probe.race("chmod, as a stranger", &[side], |racer| {
             rustix::thread::set_name(c"job\xff").expect("a thread may have any name");
-            racer.call("chmod", |_| match sys::as_user(STRANGER, || fchmod(&files[side], Mode::RWXU)) {
-                Err(Errno::PERM) => Ok(false),
-                changed => changed.map(|()| true),
-            })
+            racer.call("chmod", |_| may_stranger_chmod(&files[side], Mode::RWXU))
         })?;
         probe.judge(outcome == [owner == STRANGER], || format!("whether it was allowed: {outcome:?}"))?;
     }
