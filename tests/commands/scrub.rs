@@ -80,6 +80,47 @@ fn a_flipped_bit_in_a_frame_fails_its_read_and_is_named_by_the_log_the_scrub_and
     farm.finish();
 }
 
+/// The kernel keeps the error of such a read to itself.
+#[test]
+fn a_program_that_takes_a_read_up_to_damage_for_the_end_hears_of_it_at_its_close() {
+    const DAMAGE: u64 = 601 * 4096;
+    let farm = Farm::new(1);
+    let all = contents(1, 3 << 20);
+    fs::write(farm.path(0, "cache"), &all).unwrap();
+    farm.unmount_all();
+    flip(&farm, first_block_of(&farm, "/cache").0 + DAMAGE / 4096);
+    let path = farm.mount(0).path("cache");
+    // What each read gives, and then the close.
+    let outcomes = |flags: libc::c_int, reads: &[(u64, usize)]| {
+        let script = format!(
+            "import errno, mmap, os
+def tell(call):
+    try: print(call() or 'ok', end=' ')
+    except OSError as error: print(errno.errorcode[error.errno], end=' ')
+fd = os.open('{}', {flags})
+for offset, length in {reads:?}: tell(lambda: os.preadv(fd, [memoryview(mmap.mmap(-1, length + 1))[1:]], offset))
+tell(lambda: os.close(fd))",
+            path.display()
+        );
+        let mut command = std::process::Command::new("python3");
+        command.args(["-c", &script]);
+        farm.run_command(command).output.trim().to_owned()
+    };
+    assert_eq!(outcomes(libc::O_RDONLY, &[(DAMAGE, 4096)]), "EIO ok");
+    assert_eq!(outcomes(libc::O_RDONLY, &[(DAMAGE - 4096, 4096)]), "4096 ok");
+    assert_eq!(outcomes(libc::O_RDONLY, &[(0, all.len())]), format!("{DAMAGE} EIO"));
+    assert_eq!(outcomes(libc::O_RDONLY, &[(0, all.len()), (DAMAGE, 4096)]), format!("{DAMAGE} EIO ok"));
+    for (flags, end) in [(libc::O_DIRECT, " EIO"), (libc::O_RDWR, " ok")] {
+        let told = outcomes(flags, &[(0, all.len())]);
+        assert!(told.strip_suffix(end).is_some_and(|count| count.parse::<u64>().unwrap() < DAMAGE), "{told}");
+    }
+    assert_eq!(outcomes(libc::O_DIRECT, &[(DAMAGE, 4096)]), "EIO ok");
+    // Its 1 means only that a file has changed meanwhile.
+    assert_eq!(farm.shell("tar cf archive 0/cache 2>/dev/null || echo $?"), "2\n");
+    fs::remove_file(path).unwrap();
+    farm.finish();
+}
+
 #[test]
 fn a_scrub_keeps_to_its_rate_and_goes_on_where_it_stopped() {
     let farm = with_frames(200);

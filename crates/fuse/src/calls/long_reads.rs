@@ -104,8 +104,16 @@ impl Adapter {
 
         // The write-backs of a mapped file's pages need the lock, and the next piece may wait for those.
         let may_go_on = is_full && (is_sure || run.pieces < PIECES_IN_DOUBT_MAX) && !open.file().is_mapped();
+        let is_later_piece = earlier.is_some();
+        if !is_later_piece {
+            open.short_read.begin();
+        }
         let read = self.fs.read_on(&open.handle, offset, size as usize, earlier.map(|it| it.lock), may_go_on);
-        let (data, lock) = read.await.map_err(errno)?;
+        let (data, lock) = read.await.map_err(errno).inspect_err(|error| {
+            if is_later_piece && *error == Errno::IO {
+                open.short_read.cut_at(offset);
+            }
+        })?;
         if let Some(lock) = lock {
             // Another thread would answer the last piece, and leave the lock where it is.
             open.offer.take();

@@ -30,7 +30,15 @@ impl Adapter {
         let (open, bytes) = (self.handle(handle)?, offset..offset + u64::from(size));
         failpoint("fuse.read.begin").await;
         if flags & abi::TRANSFER_LOCK_OWNER == 0 {
-            return self.fill(inode, &open, bytes, request).await;
+            let answer = self.fill(inode, &open, bytes, request).await;
+            // No caller hears of a read-ahead, and one that had no page before this one gets the error.
+            if matches!(answer, Err(Errno::IO))
+                && !self.cache.is_read_ahead(size.into())
+                && inode.filled.touches(&(offset.saturating_sub(1)..offset))
+            {
+                open.short_read.cut_at(offset);
+            }
+            return answer;
         }
         let asked = Asked { open: &open, thread: request.header.thread, transfer, is_write: false };
         let read = || self.read_direct(inode, asked, request);
@@ -93,8 +101,7 @@ impl Adapter {
         // A busy writer could move the size before each try, so this is kept throughout, and later tries keep out truncates.
         let mut turn = self.cache.turn_to_fill(inode).await;
         let (mut effort, mut is_retry) = (Effort::default(), false);
-        // No caller sees one fail. That unlocks its pages, and the kernel asks again for one of them.
-        let is_read_ahead = length as u64 > self.cache.kernel.page_bytes();
+        let is_read_ahead = self.cache.is_read_ahead(length as u64);
         loop {
             file.admit_fill().await;
             let alone = if is_retry { Some(file.resizing.lock().await) } else { None };
