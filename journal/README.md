@@ -787,6 +787,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [The cache ignored a container's limit on memory](bugs/the-cache-ignored-a-containers-limit.md)
 - [Moves of directories starved when all nodes tangled the same few](bugs/tangled-moves-starve.md)
 - [The load driver's tests ended before their scenes had begun](bugs/the-load-drivers-tests-ran-out-of-time.md)
+- [tmpfs shows zeros beside a truncate](bugs/tmpfs-shows-zeros-beside-a-truncate.md)
 - [Torture's rehearsal trusted tmpfs to list every name](bugs/tmpfs-skips-names-in-a-listing.md)
 - [The simulator's search for an order gives up on a history that seems right](bugs/the-search-gives-up-on-a-right-history.md)
 - [The simulator blamed a fenced node for `EIO`](bugs/the-simulator-blamed-a-fenced-node-for-eio.md)

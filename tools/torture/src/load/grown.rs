@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
+use std::sync::Mutex;
 
 use rand::Rng;
 use rustix::fs::{AtFlags, OFlags, StatxFlags, statx};
@@ -23,6 +24,13 @@ const LOG_SIZES: usize = 3;
 const LONG_PIECES: u32 = 14;
 /// A read that fills this may not have reached the end.
 const READ_LIMIT_PIECES: usize = 256;
+
+/// Makes a read or a truncate. The rehearsals make one at a time, since tmpfs lets a read copy what a truncate has just cleared.
+fn in_turn<T>(call: impl FnOnce() -> T) -> T {
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = cfg!(test).then(|| TURN.lock());
+    call()
+}
 
 #[derive(Clone, Copy)]
 struct Grown(u32);
@@ -72,7 +80,7 @@ impl Grown {
     /// Reads the file with one call. A mount that dies under it ends it at a page, short of the size that the
     /// kernel itself has, and leaves the error for the next read. A stale answer would agree with that size.
     fn read(self, file: &File, via: Via) -> io::Result<Reading> {
-        let bytes = read_once(file, READ_LIMIT_PIECES * self.piece_bytes())?;
+        let bytes = in_turn(|| read_once(file, READ_LIMIT_PIECES * self.piece_bytes()))?;
         let known = || statx(file, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE);
         let authors = || bytes.chunks(self.piece_bytes()).map(|piece| self.pattern().author(piece)).collect();
         if known().is_ok_and(|known| known.stx_size > bytes.len() as u64)
@@ -145,7 +153,7 @@ impl Client {
                 }
                 (false, _) => client.rng.random_range(0..LONG_PIECES.min(len + 4)),
             };
-            let truncate = || file.set_len(grown.offset(pieces)).map(|()| Answer::Done);
+            let truncate = || in_turn(|| file.set_len(grown.offset(pieces))).map(|()| Answer::Done);
             client.call(object, Call::Truncate { pieces }, truncate).map(drop)
         })
     }
