@@ -415,6 +415,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A full ledger never saw its spared files](bugs/a-full-ledger-never-saw-its-spared-files.md)
 - [A file had two NFS handles](bugs/a-file-had-two-nfs-handles.md)
 - [A look into `/proc` that failed passed for an answer](bugs/a-failed-look-passed-for-an-answer.md)
+- [A shortage passed for a mount that is out of reach](bugs/a-shortage-passed-for-a-mount-out-of-reach.md)
 - [A disabled portal hid a missing secret](bugs/a-disabled-portal-hid-a-missing-secret.md)
 - [A list that was cut short proved a fence](bugs/a-cut-list-proved-a-fence.md)
 - [A kill undid changes of names that had been confirmed](bugs/a-confirmation-left-out-names.md)

@@ -2,13 +2,15 @@
 
 use std::io::Read;
 use std::net::TcpStream;
+use std::path::PathBuf;
+use std::sync::Arc;
 
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 use super::jobs::{CHILD_WITH_ID, loser};
 use super::rig::{Fault, Rig, mounts, node_of};
 use crate::common::network::{address, disk_path};
-use crate::common::{Farm, Signal, wait_until};
+use crate::common::{Farm, Node, Signal, wait_until};
 
 /// Runs `work` while `process` can have only descriptors below `limit`.
 fn with_descriptors<T>(process: u32, limit: u64, work: impl FnOnce() -> T) -> T {
@@ -18,6 +20,22 @@ fn with_descriptors<T>(process: u32, limit: u64, work: impl FnOnce() -> T) -> T 
     let outcome = work();
     prlimit(process, Resource::Nofile, before).unwrap();
     outcome
+}
+
+/// Mounts node 0, whose processes can start no thread while the file at the second result exists.
+fn mount_with_few_threads(farm: &Farm) -> (Arc<Node>, PathBuf) {
+    let is_short = farm.dir().join("short");
+    let source = format!(
+        "#define _GNU_SOURCE\n#include <dlfcn.h>\n#include <errno.h>\n#include <unistd.h>
+int pthread_create(void *a, void *b, void *c, void *d) {{
+    int (*next)(void *, void *, void *, void *) = dlsym(RTLD_NEXT, \"pthread_create\");
+    return access({is_short:?}, F_OK) ? next(a, b, c, d) : EAGAIN;
+}}"
+    );
+    let library = crate::coherence::stale_pages::compile_preload(farm, &source);
+    let mount = farm.spawn(0, |command| _ = command.env("LD_PRELOAD", &library));
+    mount.wait_until_mounted();
+    (mount, is_short)
 }
 
 /// A process that has been given a loser's id is the simplest one that is barred and not killed.
@@ -55,6 +73,33 @@ fn a_user_keeps_his_groups_meanwhile() {
     let script = "cd 0/team/shots; setpriv --reuid 1234 --regid 1234 --groups 4321 sh -c 'touch frame; chmod 2750 frame'";
     with_descriptors(farm.node(0).pid(), 6, || farm.shell(script));
     assert_eq!(farm.shell("stat -c %a 0/team/shots/frame"), "2750\n");
+    farm.finish();
+}
+
+/// Node 1 moves the working directory of a job on node 0, and changes the mode of a file that it knows.
+const MOVE_AND_CHMOD: &str = "top=$PWD; cd 0/old; stat ../scene >/dev/null
+mv $top/1/old $top/1/new; chmod 640 $top/1/scene
+basename \"$(readlink /proc/$$/cwd)\"; cat $top/0/scene; stat -c %a $top/0/scene";
+
+#[test]
+fn a_node_follows_a_move_and_takes_a_new_mode_meanwhile() {
+    let farm = Farm::new(2);
+    farm.shell("mkdir 1/old; echo sound >1/scene");
+    let node = farm.node(0).pid();
+    // The limit leaves room for those of a thread with an empty table.
+    assert_eq!(with_descriptors(node, 8, || farm.shell(MOVE_AND_CHMOD)), "new\nsound\n640\n");
+    farm.finish();
+}
+
+#[test]
+fn so_it_does_while_it_can_start_no_thread() {
+    let farm = Farm::new(0);
+    let (_, is_short) = mount_with_few_threads(&farm);
+    farm.mount(1);
+    farm.shell("mkdir 1/old; echo sound >1/scene");
+    std::fs::write(&is_short, "").unwrap();
+    assert_eq!(farm.shell(MOVE_AND_CHMOD), "new\nsound\n640\n");
+    std::fs::remove_file(&is_short).unwrap();
     farm.finish();
 }
 
@@ -98,17 +143,7 @@ fn a_mount_waits_until_its_supervisor_can_start_a_successor() {
 fn or_until_that_can_start_its_threads() {
     let rig =
         Rig(Farm::with(0, crate::common::Setup { mount_options: vec!["--rejoin"], ..Default::default() }));
-    let is_short = rig.dir().join("short");
-    let source = format!(
-        "#define _GNU_SOURCE\n#include <dlfcn.h>\n#include <errno.h>\n#include <unistd.h>
-int pthread_create(void *a, void *b, void *c, void *d) {{
-    int (*next)(void *, void *, void *, void *) = dlsym(RTLD_NEXT, \"pthread_create\");
-    return access({is_short:?}, F_OK) ? next(a, b, c, d) : EAGAIN;
-}}"
-    );
-    let library = crate::coherence::stale_pages::compile_preload(&rig, &source);
-    let mount = rig.spawn(0, |command| _ = command.env("LD_PRELOAD", &library));
-    mount.wait_until_mounted();
+    let (mount, is_short) = mount_with_few_threads(&rig);
     let job = rig.job("put('scene'); pause(); say(get('scene'))");
     std::fs::write(&is_short, "").unwrap();
     rustix::process::kill_process(node_of(&mount), Signal::KILL).unwrap();

@@ -142,7 +142,7 @@ pub trait Kernel: Callers + Watchdog {
     /// Whether it is making a [`Kernel::stat`]. The others send a `GETATTR` only for a check of permissions.
     fn is_own_stat(&self, thread: u32) -> bool;
 
-    /// Prepares a walk of the node's own from the root of the mount through these directories.
+    /// Prepares a walk of the node's own from the root of the mount through these directories. `None` if it can have no thread now.
     fn walker(&self, names: Vec<Bytes>) -> LocalBoxFuture<'static, Option<Walker>>;
 
     /// Prepares a rename of the node's own between two such paths of files. It leaves a whiteout, or is an exchange in the name of

@@ -5,6 +5,8 @@
 //! The mount is held only during a call, or it could not be unmounted. If no path leads to it any more, the node finds
 //! it among the files of those callers.
 //!
+//! If the node has no descriptor to spare, an inode is reached from a thread with an empty table of its own.
+//!
 //! The `syncfs` comes by the clock, and could be under way just as the last program has gone. So it is made on a
 //! *spare* mount, a clone which is attached nowhere, and which `umount` does not count.
 
@@ -103,33 +105,29 @@ impl OwnCalls {
     /// Starts a `statx` that sends no request. The result is the size, unless it has failed.
     pub fn size_of(&self, inode: NodeId) -> impl Future<Output = Option<u64>> + use<> {
         let inode = self.handle(inode);
-        let size =
-            move |shared: &Shared| Some(statx(&*shared.reach(inode)?, AtFlags::STATX_DONT_SYNC)?.stx_size);
-        self.spawn(size).map(|(_, size)| size)
+        self.spawn(move |shared| shared.look_at(inode)).map(|(_, seen)| seen.map(|it| it.stx_size))
     }
 
     /// See [`Kernel::rights_of`](allmend_fuse::Kernel::rights_of).
     pub fn rights_of(&self, inode: NodeId) -> impl Future<Output = Option<Rights>> + use<> {
         let inode = self.handle(inode);
-        let look = move |shared: &Shared| statx(&*shared.reach(inode)?, AtFlags::STATX_DONT_SYNC);
-        self.spawn(look).map(move |(_, seen)| seen.map(rights_in))
+        self.spawn(move |shared| shared.look_at(inode)).map(move |(_, seen)| seen.map(rights_in))
     }
 
     /// See [`Kernel::review`](allmend_fuse::Kernel::review).
     pub fn review(&self, inodes: Vec<NodeId>) -> impl Future<Output = Option<allmend_fuse::Review>> + use<> {
         let inodes = Vec::from_iter(inodes.into_iter().map(|inode| self.handle(inode)));
-        let review = move |shared: &Shared| {
-            let place = open_to_read(&shared.any_file()?)?;
-            let look = |inode| match open_handle(&place, inode) {
+        let review = move |place: &OwnedFd| {
+            let look = |inode: &_| match open_handle(place, *inode) {
                 Ok(file) => {
                     Some(statx(&file, AtFlags::STATX_DONT_SYNC).map(|it| (rights_in(it), it.stx_size)))
                 }
                 Err(Errno::STALE) => Some(None),
                 Err(_) => None,
             };
-            inodes.into_iter().map(look).collect()
+            inodes.iter().map(look).collect()
         };
-        self.spawn(review).map(|(_, seen)| seen)
+        self.spawn(|shared| shared.with_place(review)).map(|(_, seen)| seen)
     }
 
     /// Starts a `statx` that must send one. The result is its thread.
@@ -142,7 +140,7 @@ impl OwnCalls {
                 statx(file, AtFlags::STATX_FORCE_SYNC);
                 shared.state().stats.remove(&thread).then_some(())
             };
-            Some(shared.call_apart(&*shared.reach(inode)?, stat).0)
+            shared.with_inode(inode, |file| Some(shared.call_apart(file, stat).0))
         });
         // A thread of the pool may be in its next `statx` by now, so nothing must be concluded of it.
         call.map(|(outer, inner)| inner.filter(|inner| *inner != outer).unwrap_or(0))
@@ -151,13 +149,12 @@ impl OwnCalls {
     /// See [`Kernel::expire_names`](allmend_fuse::Kernel::expire_names).
     pub fn expire_names(&self, inodes: Vec<NodeId>) -> impl Future<Output = bool> + use<> {
         let inodes = Vec::from_iter(inodes.into_iter().map(|inode| self.handle(inode)));
-        let expire = move |shared: &Shared| {
-            let place = open_to_read(&shared.any_file()?)?;
+        let expire = move |place: &OwnedFd| {
             // An inode that the kernel does not have has no dentry either.
-            let is_expired = |inode| matches!(open_handle(&place, inode), Ok(_) | Err(Errno::STALE));
-            inodes.into_iter().all(is_expired).then_some(())
+            let is_expired = |inode: &_| matches!(open_handle(place, *inode), Ok(_) | Err(Errno::STALE));
+            inodes.iter().all(is_expired).then_some(())
         };
-        self.spawn(expire).map(|(_, outcome)| outcome.is_some())
+        self.spawn(|shared| shared.with_place(expire)).map(|(_, outcome)| outcome.is_some())
     }
 
     /// Starts to read `bytes` into no memory at all. The result is whether each read got as far as to notice that.
@@ -262,7 +259,7 @@ impl OwnCalls {
         call: F,
     ) -> impl Future<Output = bool> + use<F> {
         let inode = self.handle(inode);
-        self.spawn(move |shared| shared.call_apart(&*shared.reach(inode)?, call).1)
+        self.spawn(move |shared| shared.with_inode(inode, |file| shared.call_apart(file, call).1))
             .map(|(_, it)| it.is_some())
     }
 
@@ -309,16 +306,48 @@ impl Shared {
         file: &OwnedFd,
         call: impl FnOnce(&OwnedFd) -> Option<()> + Send,
     ) -> (u32, Option<()>) {
+        self.as_ours(Some(file), || call(file))
+    }
+
+    /// Makes a `call` that uses no descriptor but `kept` and those that it opens, and returns none.
+    fn as_ours<T: Send>(
+        &self,
+        kept: Option<&OwnedFd>,
+        call: impl FnOnce() -> Option<T> + Send,
+    ) -> (u32, Option<T>) {
         let mut thread = 0;
         let prepare = || {
             thread = rustix::thread::gettid().as_raw_pid() as u32;
             self.state().threads.insert(thread);
             Some(())
         };
-        // SAFETY: each `call` in this file goes by `file` alone.
-        let outcome = unsafe { apart(Some(file), prepare, || call(file)) };
+        // SAFETY: each `call` in this file keeps to that.
+        let outcome = unsafe { apart(kept, prepare, call) };
         self.state().threads.remove(&thread);
         (thread, outcome)
+    }
+
+    /// What the kernel has of an inode.
+    fn look_at(&self, handle: FileHandle) -> Option<Statx> {
+        self.with_inode(handle, |file| statx(file, AtFlags::STATX_DONT_SYNC))
+    }
+
+    /// Makes a `call` that uses no other descriptor than the inode's.
+    fn with_inode<T: Send>(
+        &self,
+        handle: FileHandle,
+        call: impl FnOnce(&OwnedFd) -> Option<T> + Send,
+    ) -> Option<T> {
+        match self.reach(handle) {
+            Some(file) => call(&file),
+            None => self.as_ours(None, || call(&by_handle(&self.root()?, handle)?)).1,
+        }
+    }
+
+    /// The same with a place for [`open_handle`]. A `call` that fails is made again.
+    fn with_place<T: Send>(&self, call: impl Fn(&OwnedFd) -> Option<T> + Sync) -> Option<T> {
+        let attempt = |file: Option<OwnedFd>| call(&open_to_read(&file?)?);
+        attempt(self.any_file()).or_else(|| self.as_ours(None, || attempt(self.root())).1)
     }
 
     /// For a call that can come by the clock, and so must not keep the mount busy if there is a spare.
@@ -415,11 +444,16 @@ fn rights_in(seen: Statx) -> Rights {
 }
 
 fn open_to_read(place: &OwnedFd) -> Option<OwnedFd> {
-    reopen(place, OFlags::RDONLY)
+    reopen_from("thread-self", place, OFlags::RDONLY)
 }
 
+/// For a descriptor of the process, which this thread's table may lack.
 pub(super) fn reopen(place: &OwnedFd, how: OFlags) -> Option<OwnedFd> {
-    let path = format!("/proc/self/fd/{}", place.as_raw_fd());
+    reopen_from("self", place, how)
+}
+
+fn reopen_from(table: &str, place: &OwnedFd, how: OFlags) -> Option<OwnedFd> {
+    let path = format!("/proc/{table}/fd/{}", place.as_raw_fd());
     rustix::fs::open(path, how | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()
 }
 

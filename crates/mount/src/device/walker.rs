@@ -1,10 +1,12 @@
 //! A walk or a rename of the node's own on its mount, on a thread of its own.
+//!
+//! If none can be started, it borrows one that the pool for own calls has kept.
 
 #![allow(unsafe_code)]
 
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
+use std::sync::{Arc, Mutex, mpsc};
 
 use allmend_fuse::{REPEATER_GROUP, Walk, Walker};
 use bytes::Bytes;
@@ -13,13 +15,17 @@ use rustix::fs::{Gid, Mode, OFlags, RenameFlags, ResolveFlags, openat2, renameat
 use rustix::io::Errno;
 use rustix::mount::{MountAttrFlags, OpenTreeFlags, open_tree};
 use rustix::process::{dumpable_behavior, set_dumpable_behavior};
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::apart::apart;
 use crate::mountpoint::Connection;
 use crate::mountpoint::everywhere::mounts_of;
+use crate::threads::OWN_CALLS;
 
 const STACK_BYTES: usize = 128 << 10;
+
+/// The pool's other thread is left for the calls that a walk may wait for.
+static LOANS: Semaphore = Semaphore::const_new(1);
 
 const COPY: OpenTreeFlags = OpenTreeFlags::OPEN_TREE_CLONE
     .union(OpenTreeFlags::OPEN_TREE_CLOEXEC)
@@ -36,6 +42,8 @@ pub enum Errand {
 pub async fn start((mount, connection): (PathBuf, Connection), errand: Errand) -> Option<Walker> {
     let ((introduce, introduced), (go, told_to_go), (end, ended)) =
         (oneshot::channel(), mpsc::channel(), oneshot::channel());
+    // An exchange changes its thread's group for good.
+    let may_borrow = !matches!(errand, Errand::Rename { is_exchange: true, .. });
     let prepare = move || {
         _ = introduce.send(rustix::thread::gettid().as_raw_pid() as u32);
         told_to_go.recv().ok()
@@ -45,7 +53,18 @@ pub async fn start((mount, connection): (PathBuf, Connection), errand: Errand) -
         let walk = unsafe { apart(None, prepare, || run(&mount, connection, &errand)) };
         _ = end.send(walk.unwrap_or(Walk::Impossible));
     };
-    std::thread::Builder::new().name("follow".into()).stack_size(STACK_BYTES).spawn(work).ok()?;
+    let work = Arc::new(Mutex::new(Some(work)));
+    let job = move || {
+        let work = work.lock().expect("nothing panics with it").take();
+        work.into_iter().for_each(|work| work());
+    };
+    if std::thread::Builder::new().name("follow".into()).stack_size(STACK_BYTES).spawn(job.clone()).is_err() {
+        let loan = LOANS.try_acquire().ok().filter(|_| may_borrow)?;
+        allmend_env::spawn(OWN_CALLS.run(move || {
+            job();
+            drop(loan);
+        }));
+    }
     let walk = async move {
         _ = go.send(());
         ended.await.unwrap_or(Walk::Impossible)

@@ -323,7 +323,7 @@ impl Adapter {
             return Walk::Impossible;
         }
         let _turn = self.following.walks.acquire().await;
-        let Some((thread, walk)) = kernel.walker(path).await else { return Walk::Impossible };
+        let Some((thread, walk)) = kernel.walker(path).await else { return Walk::Thwarted };
         // The walk could find the dentry where it is about to be taken from.
         if self.following.being_renamed.borrow().contains(&inode.id) || !inode.file.receipts.are_in() {
             return Walk::Thwarted;
