@@ -420,6 +420,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A full ledger never saw its spared files](bugs/a-full-ledger-never-saw-its-spared-files.md)
 - [A file had two NFS handles](bugs/a-file-had-two-nfs-handles.md)
 - [A look into `/proc` that failed passed for an answer](bugs/a-failed-look-passed-for-an-answer.md)
+- [A shortage passed for a mount that is out of reach](bugs/a-shortage-passed-for-a-mount-out-of-reach.md)
 - [A disabled portal hid a missing secret](bugs/a-disabled-portal-hid-a-missing-secret.md)
 - [A list that was cut short proved a fence](bugs/a-cut-list-proved-a-fence.md)
 - [A kill undid changes of names that had been confirmed](bugs/a-confirmation-left-out-names.md)
@@ -793,12 +794,14 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [The cache ignored a container's limit on memory](bugs/the-cache-ignored-a-containers-limit.md)
 - [Moves of directories starved when all nodes tangled the same few](bugs/tangled-moves-starve.md)
 - [The load driver's tests ended before their scenes had begun](bugs/the-load-drivers-tests-ran-out-of-time.md)
+- [tmpfs shows zeros beside a truncate](bugs/tmpfs-shows-zeros-beside-a-truncate.md)
 - [Torture's rehearsal trusted tmpfs to list every name](bugs/tmpfs-skips-names-in-a-listing.md)
 - [The simulator's search for an order gives up on a history that seems right](bugs/the-search-gives-up-on-a-right-history.md)
 - [The simulator blamed a fenced node for `EIO`](bugs/the-simulator-blamed-a-fenced-node-for-eio.md)
 - [The simulator logged in while both controllers were away](bugs/the-simulator-logged-in-during-a-failover.md)
 - [A short torture failed by chance, with nothing broken](bugs/torture-ended-before-its-checks-had-run.md)
 - [Torture took the walk of a deep path as one step](bugs/torture-took-a-walk-as-one-step.md)
+- [Torture misjudged two refusals of a dead mount](bugs/torture-misjudged-two-refusals-of-a-dead-mount.md)
 - [Torture wanted all of a read that a death had cut short](bugs/torture-wanted-all-of-a-read-cut-short.md)
 - [A URL with portals of two LUNs reached either, at random](bugs/two-luns-in-one-url.md)
 - [`umount` returned before the last changes were durable](bugs/umount-returned-before-durability.md)
