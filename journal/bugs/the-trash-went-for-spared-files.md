@@ -1,6 +1,6 @@
 # The trash went for the space of closed files that were being spared
 
-**Fixed, at the price of [a wait](#what-is-left).** Found by a tester (a model). It came with [the fix of the opposite loss](an-open-file-went-before-the-trash.md), and no release had it.
+**Fixed, at [a price](#what-is-left).** Found by a tester (a model). It came with [the fix of the opposite loss](an-open-file-went-before-the-trash.md), and no release had it.
 
 ## How it showed
 
@@ -13,24 +13,34 @@ For a minute after a death, a deleted file is spared if the dead node may have h
 
 ## Fix
 
-Both are data that cannot be had back, and within a minute it is known which must go. So the writer waits.
+Neither can be had back, so the likelier garbage goes. If a node spares much in files that it has not seen open, the writer waits until the last death is 5 s old, and the node then frees the largest, a portion at a time.
+A prompt successor has opened its files by then. That is the rule which a volume without a trash has had. Small files, and those that were seen open, still go after the trash.
 
-- **A full volume.** While a node spares 1% of the volume or more, it reports a wait to each round of calling in space, so no call is refused and none turns to the trash (`space/spared.rs`). With less, the volume is about as full as the trash is promised to bear.
-- **A thin disk.** Each member says how much it spares when it has unmapped what is free, having first adopted what it should. From 16 MiB in all, the call tries again and the trash stays (`space/thin.rs`). That question is new since 0.2.0, so no protocol changes.
+- **On a full volume,** much is 1% of it. Meanwhile the node reports a wait to each round of calling in space, so no call is refused and none turns to the trash (`space/spared.rs`).
+- **On a thin disk** it is 16 MiB. A member that is asked to unmap what is free first adopts what it should, and says whether it will free more. If so the call tries again (`space/thin.rs`). That question is new since 0.2.0, so no protocol changes.
 
-Files that are on their way into the trash do not count, since they will free nothing. Without a trash nothing has changed.
+Files that are on their way into the trash do not count, since they will free nothing.
 
 | Not chosen | Why |
 |---|---|
-| Free the spared files first, 5 s after the death | That is the opposite loss, in any longer outage. |
-| Let a death count no more once its successor has opened its files | It would end most of these waits. But the others cannot tell whose successor a node is, and a successor does not know who else has died. That takes new messages, and there was no time to try them. |
+| Have the writer wait out the minute, and lose nothing | Built first, and it passed the tester's scripts. But writers stood still for 50 to 63 s though the successor was serving, and the simulator's campaigns with a trash failed, which allow 40 s. |
+| Let a death count no more once its successor has opened its files | With that, the wait above would be needed only in a long outage. But the others cannot tell whose successor a node is, and a successor does not know who else has died. That takes new messages, and was not tried. |
+
+## A dead node's ledger
+
+The same tester had a node without `--rejoin` die just after an `rm`, and another write into the rest of the volume. Until the ledger was adopted and worked off, those files counted as used. The first member saw the volume over 99% full,
+and deleted up to 13% of the trash unasked. It now does not while it has yet to adopt in the present view, nor for 15 s after it has got an orphan so. A writer that is refused still gets room from the trash.
+
+`nor_to_one_that_is_in_a_dead_nodes_ledger` lost its trash without that.
 
 ## What is left
 
-Writers can wait for a minute and a few seconds, even though the successor is serving. A node that is told to leave waits for such a writer.
+A job whose node is away for over 5 s on a full volume can lose a large nameless file that no living node has seen open, where the trash would have gone for it. It gets `ESTALE`, as in 0.2.0.
+Writers wait for those 5 s, and for up to a minute if nodes keep dying in less than that.
 
-On a volume, each node goes by its own spared files, since a round's report has no field for them. If many nodes each spare under 1%, the trash still gives way. So it does for what a node of 0.2.0 spares.
+Each node goes by its own spared files, since a round's report has no field for them. If many nodes each spare little, the trash still gives way. So it does for what a node of 0.2.0 spares.
 
 ## Tests
 
 `nor_when_a_writer_needs_their_space` and `nor_when_a_writer_needs_their_storage`, in `trash/space.rs`. Without the fix the first lost its trash, and the second got `ENOSPC` once that had gone.
+`but_the_trash_goes_before_a_large_file_that_was_seen_open` holds the other side.

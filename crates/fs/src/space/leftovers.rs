@@ -1,10 +1,11 @@
 //! The deleted files that a node has left in its ledger, until another knows their quotas.
 //!
 //! Any of them may have room that a call at a limit needs. So **no quota refuses while a ledger is still to be adopted, or an orphan
-//! that has come with one is still to be looked at.**
+//! that has come with one is still to be looked at.** Nor does the trash give way then.
 
 use std::cell::{Cell, RefCell};
 
+use allmend_env::{Instant, now};
 use allmend_format::FileId;
 use rustc_hash::FxHashSet;
 use tokio::sync::Notify;
@@ -18,11 +19,17 @@ pub(crate) struct Leftovers {
     /// Signalled when a quota is waiting for the next.
     pub(super) wanted: Notify,
     unexamined: RefCell<FxHashSet<FileId>>,
+    /// Those that have not been found open since.
+    pub(super) unseen: RefCell<FxHashSet<FileId>>,
+    /// When the last orphan came.
+    pub added_at: Cell<Option<Instant>>,
 }
 
 impl Leftovers {
     pub(super) fn add(&self, file: FileId) {
         self.unexamined.borrow_mut().insert(file);
+        self.unseen.borrow_mut().insert(file);
+        self.added_at.set(Some(now()));
     }
 
     /// Notes that the sweep has looked at `file`. True if that has come with a ledger, and this is the first time.

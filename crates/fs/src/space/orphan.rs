@@ -191,7 +191,14 @@ impl Orphans {
 
     /// Whether `file` is spared only since its ledger does not say if it was open. A quota must neither take it nor refuse for it.
     pub(crate) fn is_spared_unseen(&self, file: FileId) -> bool {
-        self.inherited.borrow().contains(&file) && self.spared.keeps(file)
+        self.leftovers.unseen.borrow().contains(&file) && self.spared.keeps(file)
+    }
+
+    /// Notes that `file`, which has these `fields`, is being spared. One that is on its way into the trash will free nothing.
+    pub(crate) fn note_spared(&self, file: FileId, fields: &Inode) {
+        if !fields.is_kept() && (!self.spared.was_open(file) || self.is_spared_unseen(file)) {
+            self.spared.note_blocks(file, fields.blocks.get());
+        }
     }
 
     /// Whether a quota is waiting for some orphan.
@@ -462,6 +469,9 @@ impl Allocator {
         };
         if matches!(outcome, Ok(Outcome::InUse | Outcome::Done) | Err(_)) {
             self.orphans.spared.forget_blocks(file);
+        }
+        if matches!(outcome, Ok(Outcome::InUse | Outcome::Done)) {
+            self.orphans.leftovers.unseen.borrow_mut().remove(&file);
         }
         match outcome {
             Ok(Outcome::InUse) => self.orphans.spared.note_open(file),

@@ -4,8 +4,8 @@
 //! pins, but can lose them with its keepers. So for a while no orphan is freed that the node can have heard of. A shortage
 //! ends that for the files of which there is no pin. The others go only as a last resort, and a full quota or thin disk never
 //! gets those that were seen open.
-//! A file that is freed too soon fails its programs, loudly. The trash cannot be had back either, so while the spared files have
-//! the space that is lacking, calls wait and the trash stays.
+//! A file that is freed too soon fails its programs, loudly. The trash cannot be had back either. So it goes before the files that
+//! were seen open, but after the others if those hold much.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -41,9 +41,6 @@ const OF_DISK: Insistence = Insistence { lasting: Duration::from_secs(6), pause_
 const SHORT_ROUNDS: u64 = 2;
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
-/// How often a shortage that waits for the spared files adds them up.
-const ADD_UP_EVERY: Duration = Duration::from_millis(100);
-
 #[derive(Default)]
 pub(crate) struct Spared {
     /// Whether this node rejoins. Where the view cannot say who does, all are taken to be like this one.
@@ -59,7 +56,7 @@ pub(crate) struct Spared {
     /// When each file was first found closed. Later deaths do not count for it, so none is spared for ever.
     /// `None` once a shortage has asked for it.
     closed_at: RefCell<FxHashMap<FileId, Option<Instant>>>,
-    /// How many blocks each had when it was last spared, until it is freed, is found open or cannot be freed.
+    /// The blocks of those that this node has not seen open, until each is freed, is found open or cannot be freed.
     blocks: RefCell<FxHashMap<FileId, u64>>,
     were_open: RefCell<FxHashSet<FileId>>,
     /// Those that a shortage has asked for, unless a dead node turns out to have had them.
@@ -107,7 +104,28 @@ impl Spared {
             && (self.is_in_transit.get() || self.deaths.borrow().iter().any(|(_, seen)| *seen <= closed_at))
     }
 
-    pub(crate) fn note_blocks(&self, file: FileId, blocks: u64) {
+    /// Stops sparing the largest of those, until they hold `blocks` together. False if there was none, or it is too soon.
+    pub(super) fn give_up_largest(&self, blocks: u64) -> bool {
+        if self.is_in_transit.get() || now() < self.reopened_by() {
+            return false;
+        }
+        let mut files = Vec::from_iter(self.blocks.borrow().iter().map(|(file, blocks)| (*blocks, *file)));
+        files.retain(|(_, file)| self.keeps(*file));
+        files.sort_unstable();
+        let mut given = 0;
+        while let Some((held, file)) = files.pop().filter(|_| given < blocks) {
+            reached("a spared file went before the trash");
+            self.closed_at.borrow_mut().insert(file, None);
+            given += held.max(1);
+        }
+        given > 0
+    }
+
+    pub(super) fn was_open(&self, file: FileId) -> bool {
+        self.were_open.borrow().contains(&file)
+    }
+
+    pub(super) fn note_blocks(&self, file: FileId, blocks: u64) {
         self.blocks.borrow_mut().insert(file, blocks);
     }
 
@@ -273,8 +291,8 @@ impl Allocator {
         true
     }
 
-    /// For a round that has found too little. A file that a job may have open goes only when the trash has gone, and when its
-    /// successor has had some time. No call is refused meanwhile, unless the trash may give way to it.
+    /// For a round that has found too little. A file that a job may have open goes only when its successor has had some time, and as a
+    /// rule when the trash has gone. No call is refused meanwhile, unless the trash may give way to it.
     pub(super) fn sacrifice_for_space(&self) {
         if !self.sacrifice(Sacrifice::Unpinned) || self.ledger.borrow().orphans() == 0 {
             return;
@@ -287,7 +305,7 @@ impl Allocator {
         });
     }
 
-    async fn free_all(&self) {
+    pub(super) async fn free_all(&self) {
         self.sweep_all(Busy::Skip).await;
         self.outlast_all_freeing().await;
     }
@@ -298,15 +316,6 @@ impl Allocator {
             Err(_) => false,
         };
         let is_short = || now() < self.pool.scarce_until.get() && self.is_trading();
-        if !is_trash_empty().await {
-            // Only then is it known what is spared.
-            self.free_all().await;
-            while is_short() && self.orphans.spared.blocks() >= self.blocks_kept_from_trash() {
-                reached("the trash stayed while deleted files were spared");
-                sleep(ADD_UP_EVERY).await;
-            }
-            return false;
-        }
         let (due, first_round) = (self.orphans.spared.reopened_by(), self.lock_waits.round());
         let stays_short = async |rounds_from| loop {
             if !is_short() {
@@ -316,6 +325,17 @@ impl Allocator {
             }
             sleep(LOOK_EVERY).await;
         };
+        if !is_trash_empty().await {
+            // Only then is it known what is spared.
+            self.free_all().await;
+            let (spared, much) = (&self.orphans.spared, self.blocks_kept_from_trash());
+            while spared.blocks() >= much && stays_short(self.lock_waits.round()).await {
+                if spared.blocks() >= much && spared.give_up_largest(much) {
+                    self.free_all().await;
+                }
+            }
+            return false;
+        }
         if !stays_short(first_round).await {
             return false;
         }

@@ -25,8 +25,11 @@ use crate::quota::Sweep;
 use crate::volume::NoAnswer;
 use crate::{Error, Result};
 
-/// The answer is how many blocks the node spares for a successor.
-const UNMAPPED: Question<(), u64> = Question::new(Channel::Unmapped).since(13);
+/// The answer is whether the node will soon free more.
+const UNMAPPED: Question<(), bool> = Question::new(Channel::Unmapped).since(13);
+
+/// A node that spares 16 MiB for a successor gives that much up before the trash is touched.
+const MUCH_SPARED_BLOCKS: u64 = 1 << 12;
 
 /// After so many hurried rounds a node has unmapped what was free: that ages for two in the pool, and for two more if it goes to a group.
 const UNMAP_ROUNDS: u64 = 5;
@@ -144,30 +147,28 @@ impl Allocator {
     }
 
     /// Whether a disk that was found full at `refused_at` still is, once every member has unmapped what is free. Until then
-    /// its storage may be taken only by deleted files. So it may while `spared_min` blocks or more are spared for a successor.
-    pub(crate) async fn stays_full(&self, refused_at: Instant, spared_min: u64) -> bool {
+    /// its storage may be taken only by deleted files.
+    pub(crate) async fn stays_full(&self, refused_at: Instant) -> bool {
         let (vain_rooms, room_at) = self.refusals.vain_rooms.get();
         if refused_at <= room_at {
             return false;
         }
         let vain_rooms = if room_at.elapsed() < HOPE_FOR { vain_rooms } else { 0 };
-        let spared = Cell::new(0u64);
+        let is_more_to_come = Cell::new(false);
         let ask = async |node| {
             let answer = match node == self.cluster.me() {
                 true => Ok(self.unmap_what_is_free().await),
                 false => self.ask(node, UNMAPPED, &()).await,
             };
             match answer {
-                Ok(blocks) => spared.update(|sum| sum.saturating_add(blocks)),
-                // Its deleted files have yet to be adopted.
-                Err(NoAnswer::Gone) => spared.set(u64::MAX),
+                // The deleted files of one that has gone have yet to be adopted.
+                Ok(true) | Err(NoAnswer::Gone) => is_more_to_come.set(true),
                 Err(NoAnswer::TooOld) => env::sleep(UNMAPPING_USUALLY).await,
-                Err(_) => {}
+                Ok(false) | Err(_) => {}
             }
         };
         env::pause_for(UNMAPPING_MAX, join_all(self.members().into_iter().map(ask))).await;
-        if spared.get() >= spared_min {
-            env::reached("the trash stayed while deleted files were spared");
+        if is_more_to_come.get() {
             return false;
         }
         // The first trial to end may have begun before.
@@ -185,20 +186,25 @@ impl Allocator {
         is_full
     }
 
-    /// Says how many blocks it has had to leave to spared files. It also returns if nobody has said for a while that the disk is full.
-    async fn unmap_what_is_free(&self) -> u64 {
+    /// True if much has been spared meanwhile. It also returns if nobody has said for a while that the disk is full.
+    async fn unmap_what_is_free(&self) -> bool {
         self.hear_that_disk_is_full();
         let is_wanted = || self.is_room_wanted() && self.background_turn().is_some();
         while self.has_leftovers() && is_wanted() {
             self.hurry_leftovers();
             env::sleep(RETRY_PAUSE).await;
         }
-        let (rounds, spared) = (&self.pool.full_elsewhere.unmap_rounds, self.orphans.spared.blocks());
+        let (rounds, spared) = (&self.pool.full_elsewhere.unmap_rounds, &self.orphans.spared);
+        let spares_much = || spared.blocks() >= MUCH_SPARED_BLOCKS;
+        let has_spared_much = spares_much();
+        if has_spared_much && spared.give_up_largest(MUCH_SPARED_BLOCKS) {
+            self.free_all().await;
+        }
         let enough = rounds.get() + UNMAP_ROUNDS;
         while rounds.get() < enough && is_wanted() {
             env::sleep(RETRY_PAUSE).await;
         }
-        spared.max(self.orphans.spared.blocks())
+        has_spared_much || spares_much()
     }
 
     /// Takes a write out of the disk's cache, if its `error` was that the disk is full. Nothing in `extent` may count as

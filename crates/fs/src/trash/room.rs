@@ -12,6 +12,7 @@ use allmend_locks::Mode;
 use futures::future::join_all;
 
 use super::expiry::{BATCH_RECORDS, LOOK_EVERY, PAUSE};
+use crate::quota::Sweep;
 use crate::space::is_stalled;
 use crate::{Error, Fs, Interrupt, Lock, Result, TRASH_FULL_PERCENT, Usage};
 
@@ -21,7 +22,7 @@ const CALL_IN_SHARE: u64 = 1000;
 /// A file that expires before it was trashed is left to its remover's sweep, which comes within this time.
 const SWEPT_WITHIN: Duration = Duration::from_secs(3);
 
-/// The same for one that is no longer spared.
+/// The same for one that is no longer spared, or that has come with a ledger.
 const SPARED_ARE_SWEPT_WITHIN: Duration = Duration::from_secs(15);
 
 /// Nothing tells how much a thin disk lacks. It gets 16 MiB, and twice as much each time that it is soon full again.
@@ -87,9 +88,17 @@ impl Fs {
             return Ok(false);
         }
         match self.count_usage().await?.exact().map(lacking) {
-            Some(blocks @ 1..) => Ok(self.expire_oldest(blocks).await? > Some(0)),
+            Some(blocks @ 1..) if !self.may_be_freeing_leftovers() => {
+                Ok(self.expire_oldest(blocks).await? > Some(0))
+            }
             _ => Ok(false),
         }
+    }
+
+    /// The first member adopts the deleted files of those that have gone, and they look like used space too.
+    fn may_be_freeing_leftovers(&self) -> bool {
+        let added_at = self.orphans.leftovers.added_at.get();
+        self.has_leftovers() || added_at.is_some_and(|at| at.elapsed() < SPARED_ARE_SWEPT_WITHIN)
     }
 
     /// Frees one portion, unless the disk has not been tried since the last. False if the trash has nothing to give.
@@ -100,7 +109,7 @@ impl Fs {
             Some((blocks, at)) if at.elapsed() < SOON_FULL_AGAIN => PORTION_BLOCKS_MAX.min(2 * blocks),
             _ => PORTION_BLOCKS_MIN,
         };
-        if !self.finds_trash_empty().await && !self.stays_full(refused_at, PORTION_BLOCKS_MIN).await {
+        if !self.finds_trash_empty().await && !self.stays_full(refused_at).await {
             return Ok(true);
         }
         let mut given = 0;

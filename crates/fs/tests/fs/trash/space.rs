@@ -196,12 +196,7 @@ fn the_trash_does_not_give_way_to_deleted_files_that_are_spared_for_a_successor(
 fn write_into_the_space_of_spared_files(is_thin: bool, later: bool, has_successor: bool) {
     on_volume(if is_thin { 64 << 30 } else { 256 * MIB }, async |rig| {
         let (writer, doomed) = (rig.mount().await, rig.mount_with(rejoining(false)).await);
-        let remove_shot = writer.run(async |fs| {
-            let top = show(fs, WEEK).await;
-            put(fs, top, "shot", &noise(1, 30 * MIB)).await.unwrap();
-            fs.unlink(top, b"shot").await.unwrap();
-        });
-        remove_shot.await;
+        writer.run(async |fs| trash_a_shot(fs).await).await;
         let make = doomed.run(async move |fs| {
             for name in ["0", "1"] {
                 put(fs, fs.root(), name, &vec![1; 40 << 20]).await.unwrap();
@@ -231,11 +226,19 @@ fn write_into_the_space_of_spared_files(is_thin: bool, later: bool, has_successo
             writer.run(remove).await;
         }
         let write = writer.run(async |fs| {
+            let began = allmend_env::now();
             put(fs, fs.root(), "next", &vec![2; 60 << 20]).await.unwrap();
+            assert!(began.elapsed() < Duration::from_secs(30), "{:?}", began.elapsed());
             listed(fs, &Root, "show").await
         });
         assert_eq!(write.await, ["/shot"], "thin: {is_thin}, later: {later}, successor: {has_successor}");
     });
+}
+
+async fn trash_a_shot(fs: &Fs) {
+    let top = show(fs, WEEK).await;
+    put(fs, top, "shot", &noise(1, 30 * MIB)).await.unwrap();
+    fs.unlink(top, b"shot").await.unwrap();
 }
 
 async fn leave_free(fs: &Fs, bytes: u64) {
@@ -257,6 +260,43 @@ fn nor_when_a_writer_needs_their_storage() {
     for (later, has_successor) in [(false, false), (false, true), (true, false), (true, true)] {
         write_into_the_space_of_spared_files(true, later, has_successor);
     }
+}
+
+#[test]
+fn but_the_trash_goes_before_a_large_file_that_was_seen_open() {
+    on_volume(256 * MIB, async |rig| {
+        let (writer, doomed) = (rig.mount().await, rig.mount_with(rejoining(false)).await);
+        writer.run(async |fs| trash_a_shot(fs).await).await;
+        let scene = crate::successors::make(&writer, "scene", 40 * MIB).await;
+        std::mem::forget(crate::successors::open(&doomed, scene).await.unwrap());
+        writer.run(async |fs| fs.unlink(fs.root(), b"scene").await.unwrap()).await;
+        sleep(SWEPT).await;
+        writer.run(async |fs| leave_free(fs, 10 * MIB).await).await;
+        rig.kill(&doomed);
+        sleep(2 * SWEPT).await;
+        writer.run(async |fs| put(fs, fs.root(), "next", &vec![2; 20 << 20]).await.unwrap()).await;
+        let heir = rig.mount_with(rejoining(true)).await;
+        heir.run(async move |fs| assert!(contents(fs, scene).await == noise(1, 40 * MIB))).await;
+    });
+}
+
+#[test]
+fn nor_to_one_that_is_in_a_dead_nodes_ledger() {
+    on_volume(256 * MIB, async |rig| {
+        let (writer, doomed) = (rig.mount().await, rig.mount().await);
+        writer.run(async |fs| trash_a_shot(fs).await).await;
+        sleep(SWEPT).await;
+        writer.run(async |fs| leave_free(fs, 50 * MIB).await).await;
+        let remove = doomed.run(async |fs| {
+            put(fs, fs.root(), "scratch", &vec![1; 40 << 20]).await.unwrap();
+            fs.unlink(fs.root(), b"scratch").await.and(fs.sync().await).unwrap();
+        });
+        remove.await;
+        rig.kill(&doomed);
+        writer.run(async |fs| put(fs, fs.root(), "next", &vec![2; 17 << 19]).await.unwrap()).await;
+        sleep(5 * SWEPT).await;
+        writer.run(async |fs| assert_eq!(listed(fs, &Root, "show").await, ["/shot"])).await;
+    });
 }
 
 #[test]
