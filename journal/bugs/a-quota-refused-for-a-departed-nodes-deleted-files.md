@@ -1,6 +1,6 @@
 # A quota refused for the deleted files of a node that had gone
 
-**The false error is fixed, and [a wait is left](#what-is-left).** Found by a tester (a model).
+**Fixed, except [after the death of a node that rejoins](#what-is-left).** Found by a tester (a model).
 
 ## How it showed
 
@@ -16,12 +16,7 @@ And a ledger does not say which of its orphans were open. So all are spared for 
 ## Fix
 
 While a node has yet to adopt in the present view, or to look at an orphan that has come with a ledger, it says that it may free any amount (`space/leftovers.rs`). A poll for a call that would be refused has the adoption begin at once.
-An inherited orphan that is only being spared counts as about to be freed. No message is new, and a node of 0.2.0 waits on these answers too, but gives none.
-
-| Not chosen | Why |
-|---|---|
-| Give the quota an inherited orphan after 5 s, like one that loses its name after the fence | A job's nameless scratch file is just such an orphan, and would be lost in any longer outage. |
-| Free those that the successor has not opened again | Another node that died with it may have them open, and the successor has not seen that death. |
+No message is new, and a node of 0.2.0 waits on these answers too, but gives none.
 
 ## Cost
 
@@ -29,9 +24,15 @@ The first refusal after each change of the view waits for one read of the ledger
 
 ## What is left
 
-In the first case the call now waits for that minute, and then succeeds. A create keeps its directory locked on its own node meanwhile. To end the wait, the inode would have to say that it was closed,
-which is what [a thin disk lacks too](a-thin-disk-stays-full-after-a-takeover.md).
+The first case is open, as is [the same on a thin disk](a-thin-disk-stays-full-after-a-takeover.md).
+
+| Tried or considered | Why not |
+|---|---|
+| Count a spared orphan of a ledger as about to be freed | Built, and taken out. The tester's write then succeeded, but after 63 s, and a freeze is worse than the error. |
+| Give it to the quota after 5 s, like a file that loses its name after the fence | A job's nameless scratch file is just such an orphan, and would be lost in any longer outage. |
+| Free those that the successor has not opened again | Another node that died with it may have them open, and the successor has not seen that death. |
+| Have a successor tell the others whose deaths count no more, and ask which still do | This is the real fix, and was not built. A file that it has opened again must then be spared anew if it dies too, but steady deaths must not spare a file for ever. |
 
 ## Tests
 
-`so_it_can_if_that_node_is_killed_before_it_has_freed_the_file` and the next, in `quotas/limits.rs`, and `sweeping::and_its_part_of_a_quota`. Each said `EDQUOT` without the fix.
+`so_it_can_if_that_node_is_killed_before_it_has_freed_the_file`, in `quotas/limits.rs`, and `sweeping::and_its_part_of_a_quota`. Both failed without the fix. `and_if_that_node_has_a_successor` is expected to fail.

@@ -118,7 +118,7 @@ impl Fs {
             return Ok(Outcome::InUse);
         } else if !fields.has(Flag::Deleting) && self.may_be_wanted_elsewhere(locked).await? {
             // An earlier look may have found it open.
-            if self.orphans.would_yield_to_quota(file) || self.orphans.is_spared_unseen(file) {
+            if self.orphans.would_yield_to_quota(file) {
                 self.quotas.expect_freeing(file, &fields);
             }
             return Ok(Outcome::InDoubt);

@@ -189,14 +189,11 @@ impl Orphans {
         self.spared.would_yield(file) || self.unanswered.keeps(file)
     }
 
-    /// Whether `file` is spared only since its ledger does not say if it was open. A quota must neither take it nor refuse for it.
-    pub(crate) fn is_spared_unseen(&self, file: FileId) -> bool {
-        self.leftovers.unseen.borrow().contains(&file) && self.spared.keeps(file)
-    }
-
     /// Notes that `file`, which has these `fields`, is being spared. One that is on its way into the trash will free nothing.
     pub(crate) fn note_spared(&self, file: FileId, fields: &Inode) {
-        if !fields.is_kept() && (!self.spared.was_open(file) || self.is_spared_unseen(file)) {
+        if !fields.is_kept()
+            && (!self.spared.was_open(file) || self.leftovers.unseen.borrow().contains(&file))
+        {
             self.spared.note_blocks(file, fields.blocks.get());
         }
     }
@@ -457,7 +454,6 @@ impl Allocator {
                 Ok(Outcome::InDoubt) if self.orphans.would_yield_to_quota(file) => {
                     self.quotas.left_until_hurried(file)
                 }
-                Ok(Outcome::InDoubt) if self.orphans.is_spared_unseen(file) => {}
                 _ => self.quotas.swept(file),
             }
         }

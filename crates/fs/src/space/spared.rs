@@ -98,7 +98,7 @@ impl Spared {
     }
 
     /// Whether `file` is being spared.
-    pub(super) fn keeps(&self, file: FileId) -> bool {
+    fn keeps(&self, file: FileId) -> bool {
         let Some(closed_at) = self.closed_at.borrow().get(&file).copied().flatten() else { return false };
         self.is_on()
             && (self.is_in_transit.get() || self.deaths.borrow().iter().any(|(_, seen)| *seen <= closed_at))

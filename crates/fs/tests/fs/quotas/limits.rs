@@ -87,8 +87,8 @@ fn what_one_node_deletes_another_can_use_at_once() {
     });
 }
 
-/// Has `remover` delete a closed file that fills a quota, and `end`. Says how long another node's write then takes.
-async fn write_after_a_removers_end(rig: &Rig, remover: Config, end: impl AsyncFnOnce(&Node)) -> Duration {
+/// Has `remover` delete a closed file that fills a quota, and `end`. Another node then needs its room.
+async fn write_after_a_removers_end(rig: &Rig, remover: Config, end: impl AsyncFnOnce(&Node)) {
     let (writer, remover) = (rig.mount().await, rig.mount_with(remover).await);
     let dir = limited(&writer, "show", bytes(4 * MIB)).await;
     writer.run(async move |fs| put(fs, dir, "old", &noise(1, 3 * MIB)).await.unwrap()).await;
@@ -97,7 +97,7 @@ async fn write_after_a_removers_end(rig: &Rig, remover: Config, end: impl AsyncF
     end(&remover).await;
     let began = allmend_env::now();
     writer.run(async move |fs| put(fs, dir, "new", &noise(2, 3 * MIB)).await.unwrap()).await;
-    began.elapsed()
+    assert!(began.elapsed() < Duration::from_secs(30), "{:?}", began.elapsed());
 }
 
 #[test]
@@ -108,18 +108,16 @@ fn so_it_can_if_that_node_is_killed_before_it_has_freed_the_file() {
 }
 
 #[test]
-fn and_it_waits_for_a_file_that_the_jobs_of_a_node_that_rejoins_may_have_had_open() {
-    for has_successor in [false, true] {
+fn and_if_that_node_has_a_successor() {
+    allmend_env::known_bug("a-quota-refused-for-a-departed-nodes-deleted-files", "OverQuota", || {
         on_volume(256 * MIB, async |rig| {
-            let kill = async |node: &Node| {
+            let replace = async |node: &Node| {
                 rig.kill(node);
-                if has_successor {
-                    rig.mount_with(rejoining(true)).await.run(async |fs| fs.reopened()).await;
-                }
+                rig.mount_with(rejoining(true)).await.run(async |fs| fs.reopened()).await;
             };
-            assert!(write_after_a_removers_end(rig, rejoining(false), kill).await < Duration::from_secs(90));
+            write_after_a_removers_end(rig, rejoining(false), replace).await;
         });
-    }
+    });
 }
 
 #[test]
