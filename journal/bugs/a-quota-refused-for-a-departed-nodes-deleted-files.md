@@ -31,7 +31,7 @@ The first case is open, as is [the same on a thin disk](a-thin-disk-stays-full-a
 | Count a spared orphan of a ledger as about to be freed | Built, and taken out. The tester's write then succeeded, but after 63 s, and a freeze is worse than the error. |
 | Give it to the quota after 5 s, like a file that loses its name after the fence | A job's nameless scratch file is just such an orphan, and would be lost in any longer outage. |
 | Free those that the successor has not opened again | Another node that died with it may have them open, and the successor has not seen that death. |
-| Have a successor tell the others whose deaths count no more, and ask which still do | This is the real fix, and was not built. A file that it has opened again must then be spared anew if it dies too, but steady deaths must not spare a file for ever. |
+| Have a successor tell the others whose deaths count no more, and ask which still do | This is the real fix. [The trash goes by that now](the-trash-went-for-spared-files.md#fix), and there was no time to have quotas do so. |
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # The trash went for the space of closed files that were being spared
 
-**Fixed, at [a price](#what-is-left).** Found by a tester (a model). It came with [the fix of the opposite loss](an-open-file-went-before-the-trash.md), and no release had it.
+**Fixed if the successor comes, and [open otherwise](#what-is-left).** Found by a tester (a model). On a full volume it came with [the fix of the opposite loss](an-open-file-went-before-the-trash.md). On a thin disk 0.2.0 has it too.
 
 ## How it showed
 
@@ -13,18 +13,20 @@ For a minute after a death, a deleted file is spared if the dead node may have h
 
 ## Fix
 
-Neither can be had back, so the likelier garbage goes. If a node spares much in files that it has not seen open, the writer waits until the last death is 5 s old, and the node then frees the largest, a portion at a time.
-A prompt successor has opened its files by then. That is the rule which a volume without a trash has had. Small files, and those that were seen open, still go after the trash.
+A successor that has opened its files again tells every member whose successor it is (`space/returns.rs`). Once all the dead are answered for, what is still spared is garbage, and a shortage takes it before the trash.
+A successor has not seen the deaths before its start, so the members' answers name those who are still awaited. If none of them knows, neither does it.
+
+While somebody is awaited, the trash goes first as before. But if a node spares much, it first waits until the death is 5 s old. Files that are on their way into the trash do not count, since they will free nothing.
 
 - **On a full volume,** much is 1% of it. Meanwhile the node reports a wait to each round of calling in space, so no call is refused and none turns to the trash (`space/spared.rs`).
-- **On a thin disk** it is 16 MiB. A member that is asked to unmap what is free first adopts what it should, and says whether it will free more. If so the call tries again (`space/thin.rs`). That question is new since 0.2.0, so no protocol changes.
+- **On a thin disk** it is 16 MiB. A member that is asked to unmap what is free first adopts what it should, and says whether it will free more. If so the call tries again (`space/thin.rs`).
 
-Files that are on their way into the trash do not count, since they will free nothing.
-
-| Not chosen | Why |
+| Built first | Why it was taken out |
 |---|---|
-| Have the writer wait out the minute, and lose nothing | Built first, and it passed the tester's scripts. But writers stood still for 50 to 63 s though the successor was serving, and the simulator's campaigns with a trash failed, which allow 40 s. |
-| Let a death count no more once its successor has opened its files | With that, the wait above would be needed only in a long outage. But the others cannot tell whose successor a node is, and a successor does not know who else has died. That takes new messages, and was not tried. |
+| Have the writer wait out the minute, and lose nothing | Writers stood still for 50 to 63 s though the successor was serving. The simulator's campaigns with a trash failed, which allow 40 s. |
+| Free the largest files that nobody has seen open, 5 s after the death | Another tester (a model) cut a node off for 8 s, and its job lost an open scratch file while the trash stayed. I had taken that for the smaller loss, but the trash is promised only below 99%. |
+
+**Cost.** One new question, in protocol 13, which each successor puts to every member. It does not wait for the answers. The question about a thin disk is new since 0.2.0 too, and has got an answer.
 
 ## A dead node's ledger
 
@@ -35,12 +37,12 @@ and deleted up to 13% of the trash unasked. It now does not while it has yet to 
 
 ## What is left
 
-A job whose node is away for over 5 s on a full volume can lose a large nameless file that no living node has seen open, where the trash would have gone for it. It gets `ESTALE`, as in 0.2.0.
-Writers wait for those 5 s, and for up to a minute if nodes keep dying in less than that.
+While any fenced node stays away, nobody can tell its open files from its closed ones, and the trash can go for both. `nor_if_no_successor_comes` is expected to fail. The same holds for what a node of 0.2.0 spares, after the fence of such a node,
+on a fresh mount in that minute, and after a blackout. A node that spares little does not wait for a successor.
 
-Each node goes by its own spared files, since a round's report has no field for them. If many nodes each spare little, the trash still gives way. So it does for what a node of 0.2.0 spares.
+A quota, and a thin disk without a trash, do not use this knowledge yet.
 
 ## Tests
 
-`nor_when_a_writer_needs_their_space` and `nor_when_a_writer_needs_their_storage`, in `trash/space.rs`. Without the fix the first lost its trash, and the second got `ENOSPC` once that had gone.
-`but_the_trash_goes_before_a_large_file_that_was_seen_open` holds the other side.
+`nor_when_a_writer_needs_their_space` and `nor_when_a_writer_needs_their_storage`, in `trash/space.rs`. Without the fix the first lost its trash, and the second got `ENOSPC`; both then also had a case without a successor, which failed first.
+`but_the_trash_goes_before_the_large_file_of_a_node_that_is_away_though_another_is_back` holds the other side.

@@ -193,6 +193,7 @@ impl Fs {
         self.open_quotas().await?;
         self.open_ledger().await?;
         self.serve_reclaims();
+        self.serve_returns();
         self.serve_trash();
         if self.disk.raw().capabilities().await.map_or(true, |it| it.unmap) {
             self.allocator().hear_of_full_disk();

@@ -174,7 +174,10 @@ impl Fs {
     async fn may_be_wanted_elsewhere(&self, file: &Exclusive) -> Result<bool> {
         if self.is_spared(file.id, file.guard()).await? {
             env::reached("an orphan was spared for a successor");
-            self.orphans.note_spared(file.id, &file.fields());
+            // One that is on its way into the trash will free nothing.
+            if !file.fields().is_kept() {
+                self.orphans.spared.note_blocks(file.id, file.fields().blocks.get());
+            }
             return Ok(true);
         }
         Ok(self.orphans.unanswered.keeps(file.id) && !self.is_room_wanted())

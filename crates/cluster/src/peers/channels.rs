@@ -180,6 +180,8 @@ pub enum Channel {
     LostCopies = 243,
     /// A thin disk is full. Answer once you have unmapped what is free.
     Unmapped = 250,
+    /// I have opened my predecessors' files again. For whose successors are you still waiting?
+    Reopened = 251,
 }
 
 /// Whose work a message is, the most urgent first.
@@ -290,6 +292,7 @@ impl Channel {
             | Self::QuotaStirred
             | Self::Full
             | Self::Unmapped
+            | Self::Reopened
             | Self::ExpectSnapshot
             | Self::EnterEpoch
             | Self::SnapshotDeleted

@@ -19,8 +19,6 @@ pub(crate) struct Leftovers {
     /// Signalled when a quota is waiting for the next.
     pub(super) wanted: Notify,
     unexamined: RefCell<FxHashSet<FileId>>,
-    /// Those that have not been found open since.
-    pub(super) unseen: RefCell<FxHashSet<FileId>>,
     /// When the last orphan came.
     pub added_at: Cell<Option<Instant>>,
 }
@@ -28,7 +26,6 @@ pub(crate) struct Leftovers {
 impl Leftovers {
     pub(super) fn add(&self, file: FileId) {
         self.unexamined.borrow_mut().insert(file);
-        self.unseen.borrow_mut().insert(file);
         self.added_at.set(Some(now()));
     }
 

@@ -21,6 +21,7 @@ mod pool;
 mod ration;
 mod reclaim;
 mod reprieve;
+mod returns;
 mod room;
 mod runs;
 mod shortage;

@@ -26,6 +26,7 @@ use super::groups::{Busy, is_stalled};
 use super::leftovers::Leftovers;
 use super::lock_waits::without_file_locks;
 use super::reprieve::Reprieves;
+use super::returns::Returns;
 use super::spared::Spared;
 use super::unanswered::Unanswered;
 use super::{Ledger, Prize};
@@ -79,6 +80,7 @@ pub(crate) struct Orphans {
     /// Admits the tasks that do what a sweep has left to them, for a slice each.
     fetches: Semaphore,
     pub leftovers: Leftovers,
+    pub(super) returns: Returns,
     pub spared: Spared,
     pub unanswered: Unanswered,
     pub reprieves: Rc<Reprieves>,
@@ -100,6 +102,7 @@ impl Default for Orphans {
             inherited: RefCell::default(),
             crowded_out: RefCell::default(),
             leftovers: Leftovers::default(),
+            returns: Returns::default(),
             spared,
             unanswered: Unanswered::default(),
             reprieves,
@@ -187,15 +190,6 @@ impl Orphans {
     /// Whether `file` is kept for a reason that a full quota would end.
     pub(crate) fn would_yield_to_quota(&self, file: FileId) -> bool {
         self.spared.would_yield(file) || self.unanswered.keeps(file)
-    }
-
-    /// Notes that `file`, which has these `fields`, is being spared. One that is on its way into the trash will free nothing.
-    pub(crate) fn note_spared(&self, file: FileId, fields: &Inode) {
-        if !fields.is_kept()
-            && (!self.spared.was_open(file) || self.leftovers.unseen.borrow().contains(&file))
-        {
-            self.spared.note_blocks(file, fields.blocks.get());
-        }
     }
 
     /// Whether a quota is waiting for some orphan.
@@ -465,9 +459,6 @@ impl Allocator {
         };
         if matches!(outcome, Ok(Outcome::InUse | Outcome::Done) | Err(_)) {
             self.orphans.spared.forget_blocks(file);
-        }
-        if matches!(outcome, Ok(Outcome::InUse | Outcome::Done)) {
-            self.orphans.leftovers.unseen.borrow_mut().remove(&file);
         }
         match outcome {
             Ok(Outcome::InUse) => self.orphans.spared.note_open(file),

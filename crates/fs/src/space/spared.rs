@@ -4,8 +4,7 @@
 //! pins, but can lose them with its keepers. So for a while no orphan is freed that the node can have heard of. A shortage
 //! ends that for the files of which there is no pin. The others go only as a last resort, and a full quota or thin disk never
 //! gets those that were seen open.
-//! A file that is freed too soon fails its programs, loudly. The trash cannot be had back either. So it goes before the files that
-//! were seen open, but after the others if those hold much.
+//! A file that is freed too soon fails its programs, loudly. So the trash goes first, unless all successors have come (`returns`).
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -56,7 +55,7 @@ pub(crate) struct Spared {
     /// When each file was first found closed. Later deaths do not count for it, so none is spared for ever.
     /// `None` once a shortage has asked for it.
     closed_at: RefCell<FxHashMap<FileId, Option<Instant>>>,
-    /// The blocks of those that this node has not seen open, until each is freed, is found open or cannot be freed.
+    /// How many blocks each has, until it is freed, is found open or cannot be freed.
     blocks: RefCell<FxHashMap<FileId, u64>>,
     were_open: RefCell<FxHashSet<FileId>>,
     /// Those that a shortage has asked for, unless a dead node turns out to have had them.
@@ -104,28 +103,7 @@ impl Spared {
             && (self.is_in_transit.get() || self.deaths.borrow().iter().any(|(_, seen)| *seen <= closed_at))
     }
 
-    /// Stops sparing the largest of those, until they hold `blocks` together. False if there was none, or it is too soon.
-    pub(super) fn give_up_largest(&self, blocks: u64) -> bool {
-        if self.is_in_transit.get() || now() < self.reopened_by() {
-            return false;
-        }
-        let mut files = Vec::from_iter(self.blocks.borrow().iter().map(|(file, blocks)| (*blocks, *file)));
-        files.retain(|(_, file)| self.keeps(*file));
-        files.sort_unstable();
-        let mut given = 0;
-        while let Some((held, file)) = files.pop().filter(|_| given < blocks) {
-            reached("a spared file went before the trash");
-            self.closed_at.borrow_mut().insert(file, None);
-            given += held.max(1);
-        }
-        given > 0
-    }
-
-    pub(super) fn was_open(&self, file: FileId) -> bool {
-        self.were_open.borrow().contains(&file)
-    }
-
-    pub(super) fn note_blocks(&self, file: FileId, blocks: u64) {
+    pub(crate) fn note_blocks(&self, file: FileId, blocks: u64) {
         self.blocks.borrow_mut().insert(file, blocks);
     }
 
@@ -168,7 +146,7 @@ impl Spared {
     }
 
     /// By when prompt successors of all the dead have their files open again.
-    fn reopened_by(&self) -> Instant {
+    pub(super) fn reopened_by(&self) -> Instant {
         self.deaths.borrow().last().map_or(now(), |(_, seen)| *seen) + REOPENING_TIME
     }
 
@@ -291,8 +269,8 @@ impl Allocator {
         true
     }
 
-    /// For a round that has found too little. A file that a job may have open goes only when its successor has had some time, and as a
-    /// rule when the trash has gone. No call is refused meanwhile, unless the trash may give way to it.
+    /// For a round that has found too little. A file that a job may have open goes only when its successor has had some time, and when the
+    /// trash has gone, unless all successors have come. No call is refused meanwhile, unless the trash may give way to it.
     pub(super) fn sacrifice_for_space(&self) {
         if !self.sacrifice(Sacrifice::Unpinned) || self.ledger.borrow().orphans() == 0 {
             return;
@@ -303,6 +281,19 @@ impl Allocator {
                 allocator.free_all().await;
             }
         });
+    }
+
+    /// Whether the trash should stay for now, since `blocks_min` are spared for nodes whose successors have until `due`.
+    pub(super) fn awaits_prompt_successor(&self, blocks_min: u64, due: Instant) -> bool {
+        now() < due && !self.are_all_back() && self.orphans.spared.blocks() >= blocks_min
+    }
+
+    /// The nodes for whose successors files are being spared. `None` while this mount's own files are in transit.
+    pub(super) fn recent_deaths(&self) -> Option<Vec<NodeId>> {
+        self.notice_deaths();
+        let deaths = self.orphans.spared.deaths.borrow();
+        let recent = deaths.iter().filter(|(_, seen)| seen.elapsed() < REJOINING_TIME);
+        (!self.orphans.spared.is_in_transit.get()).then(|| recent.map(|(node, _)| *node).collect())
     }
 
     pub(super) async fn free_all(&self) {
@@ -328,13 +319,10 @@ impl Allocator {
         if !is_trash_empty().await {
             // Only then is it known what is spared.
             self.free_all().await;
-            let (spared, much) = (&self.orphans.spared, self.blocks_kept_from_trash());
-            while spared.blocks() >= much && stays_short(self.lock_waits.round()).await {
-                if spared.blocks() >= much && spared.give_up_largest(much) {
-                    self.free_all().await;
-                }
+            while is_short() && self.awaits_prompt_successor(self.blocks_kept_from_trash(), due) {
+                sleep(LOOK_EVERY).await;
             }
-            return false;
+            return is_short() && self.are_all_back();
         }
         if !stays_short(first_round).await {
             return false;

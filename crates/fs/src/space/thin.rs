@@ -20,6 +20,7 @@ use futures::future::join_all;
 use tokio::sync::Notify;
 
 use super::Allocator;
+use super::spared::Sacrifice;
 use crate::peers::Question;
 use crate::quota::Sweep;
 use crate::volume::NoAnswer;
@@ -28,7 +29,7 @@ use crate::{Error, Result};
 /// The answer is whether the node will soon free more.
 const UNMAPPED: Question<(), bool> = Question::new(Channel::Unmapped).since(13);
 
-/// A node that spares 16 MiB for a successor gives that much up before the trash is touched.
+/// A node that spares 16 MiB for a successor has the trash wait for a prompt one.
 const MUCH_SPARED_BLOCKS: u64 = 1 << 12;
 
 /// After so many hurried rounds a node has unmapped what was free: that ages for two in the pool, and for two more if it goes to a group.
@@ -186,7 +187,7 @@ impl Allocator {
         is_full
     }
 
-    /// True if much has been spared meanwhile. It also returns if nobody has said for a while that the disk is full.
+    /// True if it has more to free, or soon may. It also returns if nobody has said for a while that the disk is full.
     async fn unmap_what_is_free(&self) -> bool {
         self.hear_that_disk_is_full();
         let is_wanted = || self.is_room_wanted() && self.background_turn().is_some();
@@ -195,16 +196,17 @@ impl Allocator {
             env::sleep(RETRY_PAUSE).await;
         }
         let (rounds, spared) = (&self.pool.full_elsewhere.unmap_rounds, &self.orphans.spared);
-        let spares_much = || spared.blocks() >= MUCH_SPARED_BLOCKS;
-        let has_spared_much = spares_much();
-        if has_spared_much && spared.give_up_largest(MUCH_SPARED_BLOCKS) {
-            self.free_all().await;
-        }
+        let had_garbage = spared.blocks() > 0 && self.are_all_back();
         let enough = rounds.get() + UNMAP_ROUNDS;
         while rounds.get() < enough && is_wanted() {
             env::sleep(RETRY_PAUSE).await;
         }
-        has_spared_much || spares_much()
+        if spared.blocks() > 0 && self.are_all_back() {
+            self.sacrifice(Sacrifice::All);
+            self.free_all().await;
+            return true;
+        }
+        had_garbage || self.awaits_prompt_successor(MUCH_SPARED_BLOCKS, spared.reopened_by())
     }
 
     /// Takes a write out of the disk's cache, if its `error` was that the disk is full. Nothing in `extent` may count as

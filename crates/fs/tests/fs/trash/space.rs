@@ -219,7 +219,7 @@ fn write_into_the_space_of_spared_files(is_thin: bool, later: bool, has_successo
         }
         rig.kill(&doomed);
         if has_successor {
-            rig.mount_with(rejoining(true)).await.run(async |fs| fs.reopened()).await;
+            succeed(rig, &doomed).await;
         }
         if later {
             sleep(2 * SWEPT).await;
@@ -233,6 +233,15 @@ fn write_into_the_space_of_spared_files(is_thin: bool, later: bool, has_successo
         });
         assert_eq!(write.await, ["/shot"], "thin: {is_thin}, later: {later}, successor: {has_successor}");
     });
+}
+
+async fn succeed(rig: &Rig, dead: &Node) {
+    let predecessor = dead.fs().cluster().me();
+    let take_over = rig.mount_with(rejoining(true)).await.run(async move |fs| {
+        fs.reopened();
+        fs.tell_of_return(vec![predecessor]).await;
+    });
+    take_over.await;
 }
 
 async fn trash_a_shot(fs: &Fs) {
@@ -250,34 +259,53 @@ async fn leave_free(fs: &Fs, bytes: u64) {
 
 #[test]
 fn nor_when_a_writer_needs_their_space() {
-    for (later, has_successor) in [(false, false), (false, true), (true, false), (true, true)] {
-        write_into_the_space_of_spared_files(false, later, has_successor);
+    for later in [false, true] {
+        write_into_the_space_of_spared_files(false, later, true);
     }
 }
 
 #[test]
 fn nor_when_a_writer_needs_their_storage() {
-    for (later, has_successor) in [(false, false), (false, true), (true, false), (true, true)] {
-        write_into_the_space_of_spared_files(true, later, has_successor);
+    for later in [false, true] {
+        write_into_the_space_of_spared_files(true, later, true);
     }
 }
 
 #[test]
-fn but_the_trash_goes_before_a_large_file_that_was_seen_open() {
-    on_volume(256 * MIB, async |rig| {
-        let (writer, doomed) = (rig.mount().await, rig.mount_with(rejoining(false)).await);
-        writer.run(async |fs| trash_a_shot(fs).await).await;
-        let scene = crate::successors::make(&writer, "scene", 40 * MIB).await;
-        std::mem::forget(crate::successors::open(&doomed, scene).await.unwrap());
-        writer.run(async |fs| fs.unlink(fs.root(), b"scene").await.unwrap()).await;
-        sleep(SWEPT).await;
-        writer.run(async |fs| leave_free(fs, 10 * MIB).await).await;
-        rig.kill(&doomed);
-        sleep(2 * SWEPT).await;
-        writer.run(async |fs| put(fs, fs.root(), "next", &vec![2; 20 << 20]).await.unwrap()).await;
-        let heir = rig.mount_with(rejoining(true)).await;
-        heir.run(async move |fs| assert!(contents(fs, scene).await == noise(1, 40 * MIB))).await;
+fn nor_if_no_successor_comes() {
+    allmend_env::known_bug("the-trash-went-for-spared-files", "successor: false", || {
+        write_into_the_space_of_spared_files(false, false, false);
     });
+}
+
+/// Its successor may itself be the one that spares the file, and has not seen the other's death.
+#[test]
+fn but_the_trash_goes_before_the_large_file_of_a_node_that_is_away_though_another_is_back() {
+    for (is_thin, is_removed_by_other) in [(false, false), (false, true), (true, false), (true, true)] {
+        on_volume(if is_thin { 64 << 30 } else { 256 * MIB }, async |rig| {
+            let writer = rig.mount().await;
+            let [away, other] =
+                [rig.mount_with(rejoining(false)).await, rig.mount_with(rejoining(false)).await];
+            writer.run(async |fs| trash_a_shot(fs).await).await;
+            let scene = crate::successors::make(&away, "scene", 40 * MIB).await;
+            std::mem::forget(crate::successors::open(&away, scene).await.unwrap());
+            let remover = if is_removed_by_other { &other } else { &away };
+            remover.run(async |fs| fs.unlink(fs.root(), b"scene").await.and(fs.sync().await).unwrap()).await;
+            sleep(SWEPT).await;
+            match is_thin {
+                true => rig.disk.set_backing_bytes(rig.disk.mapped_bytes() + 10 * MIB),
+                false => writer.run(async |fs| leave_free(fs, 10 * MIB).await).await,
+            }
+            rig.kill(&away);
+            sleep(SWEPT).await;
+            rig.kill(&other);
+            succeed(rig, &other).await;
+            writer.run(async |fs| put(fs, fs.root(), "next", &vec![2; 20 << 20]).await.unwrap()).await;
+            rig.disk.set_backing_bytes(64 << 30);
+            let heir = rig.mount_with(rejoining(true)).await;
+            heir.run(async move |fs| assert!(contents(fs, scene).await == noise(1, 40 * MIB))).await;
+        });
+    }
 }
 
 #[test]

@@ -98,6 +98,10 @@ impl Adapter {
         self.fs.observe_locks(succession.locks.clone());
         note_holders(tables, &[self.fs.cluster().me()]);
         self.fs.cluster().release(succession.predecessors.clone());
+        let (fs, predecessors) = (self.fs.clone(), succession.predecessors.clone());
+        if !predecessors.is_empty() {
+            allmend_env::spawn(async move { fs.tell_of_return(predecessors).await });
+        }
     }
 
     /// For a successor that has opened the files again. Returns the descriptors whose locks, if they had any, are lost.
