@@ -214,6 +214,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [Cached reads, mappings and programs at `0ffce882`](checks/cached-reads-and-programs-at-0ffce882.md)
 - [Upgrades and the operator's tools at `0ffce882`](checks/upgrades-and-tools-at-0ffce882.md)
 - [Upgrades and the operator's tools at `2d18e68b`](checks/upgrades-and-tools-at-2d18e68b.md)
+- [Upgrades and the operator's tools at `23b594c7`](checks/upgrades-and-tools-at-23b594c7.md)
 - [Linux's own clients, and real programs, at `2d18e68b`](checks/clients-and-programs-at-2d18e68b.md)
 - [A tester on the fixes at `03adc536`](checks/a-tester-on-the-fixes-at-03adc536.md)
 - [The fixes of the watchdog and of the gateways, after `2d18e68b`](checks/a-tester-on-the-watchdog-and-the-gateways.md)
