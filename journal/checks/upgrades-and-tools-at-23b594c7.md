@@ -47,7 +47,7 @@ A first run with 41,605 calls is left out: its checker did not know that `FALLOC
 ## Leads
 
 - A scrub's second walk, for the checksums, ignores flaws. If a leaf of checksums splits just then, a damaged block may pass as one without a sum. The 80 scrubs did not show it.
-- `features enable` does not wait for an old mount whose paused node `fsck` has recovered. It went ahead at once after an `fsck`; a mount that then wakes was not tried.
+- `features enable` does not wait for an old mount whose node `fsck` has recovered. It went ahead 7 s after one; a mount that then wakes was not tried.
 - `check-config` passes values that the mount then refuses, such as one with a comment after it. `--cache-size 512` is accepted, though it names no unit.
 - The fix of 3 needs one node to spare 1% of the volume, which is 2 TB of the user's.
 - Not tried: systemd and the packages, gateways, CHAP, LIO, wrong clocks, unreadable sectors, and other kernels.
