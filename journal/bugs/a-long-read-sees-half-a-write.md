@@ -29,19 +29,32 @@ The first form took every request of the second kind for a new call. A tester (a
 | Asynchronous direct I/O, which sends all pieces at once | `fuse_direct_read_iter` uses it only for asynchronous calls, and it does not mark the last piece either. |
 | Look up the call's length in `/proc` | [No new look is to be added](../../CONTRIBUTING.md#rules). |
 
+## Two segments were enough, and a scan kept writers out
+
+[A tester (a model)](../checks/a-record-of-requests-at-23b594c7.md#finds) tore 1,346 of 1,359 reads of at most 1 MiB, where the kernel allows 256 pages. A header and a body were enough, since each segment can waste two pages, and the lock was kept only for a request that wasted less than one.
+
+A piece of k segments has at least 256 - 2k pages' worth of bytes, so any length can be one. To keep the lock after every read would make each writer wait 0.1 s behind an idle reader of one record. So these are in doubt too, as in the third row:
+
+- a request of over 512 KiB, which covers every call of under 64 segments;
+- one of at least 128 KiB that is no multiple of a page, which covers most with more.
+
+The same tester kept writers out for a whole scan, 39 s, by one call of a little under 1 MiB and then aligned ones. Each passed for a sure piece.
+Now any run ends once its gaps add up to 3 s, of which 2 ms each are not counted, or when it is longer than a call can be.
+
 ## Cost
 
 - A write waits for a whole read, as on XFS.
-- Without the packages' `fs.fuse.max_pages_limit`, it also waits up to 0.1 s after an aligned read of just 1 MiB, and for up to 32 of those if they follow each other through the file.
+- Without the packages' `fs.fuse.max_pages_limit`, it also waits up to 0.1 s after each read that is in doubt, and for up to 32 of those if they follow each other through the file.
 - The threads that answer cached reads leave such pieces to the event loop. One job's cached reads of just 1 MiB took 0.57, 0.50 and 0.60 ms, against 0.39, 0.28 and 0.41 before, without that setting and on a busy machine.
 
 ## What is left
 
 A read can still mix:
 
-- if its thread stands still between two pieces for longer than the lock is kept, or its node is replaced just then;
+- if its thread stands still between two pieces for longer than the lock is kept, or for 3 s in all, or its node is replaced just then;
 - without that setting, if it is of over 32 MiB into an aligned buffer, or follows other such reads across a multiple of 32 MiB;
-- if it has so many segments that a request runs out of pages early, or its file has a writable mapping;
+- without that setting, if it has 64 segments or more, and a request runs out of pages below 128 KiB, or at a multiple of a page up to 512 KiB;
+- if its file has a writable mapping;
 - with that setting, on a mount that an earlier release has begun, since `max_read` is fixed when it is mounted.
 
 ## Tests

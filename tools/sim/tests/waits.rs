@@ -115,3 +115,18 @@ fn one_comes_after_a_short_read_and_is_kept_out_by_no_scan_or_idle_reader() {
     assert_eq!(amid_a_long_read(&[MIB; 40], Duration::from_millis(50)), 32);
     assert_eq!(amid_a_long_read(&[MIB - 576; 40], Duration::from_millis(50)), 32);
 }
+
+#[test]
+fn nor_between_those_of_a_read_whose_segments_waste_pages() {
+    // A header and a body, three planes, and 200 rows of 2,000 bytes that each touch two pages.
+    for pieces in [[MIB - 7032, 7032], [MIB - 3 * 4096, 2 * 4096], [256_000, 144_000]] {
+        assert_eq!(amid_a_long_read(&pieces, Duration::from_millis(50)), 2, "{pieces:?}");
+    }
+    assert_eq!(amid_a_long_read(&[9000; 3], Duration::from_millis(50)), 1);
+}
+
+#[test]
+fn a_slow_scan_whose_calls_pass_for_pieces_keeps_a_write_out_for_three_seconds() {
+    let after_a_shorter = [&[MIB - 100][..], &[MIB; 19]].concat();
+    assert_eq!(amid_a_long_read(&after_a_shorter, Duration::from_millis(700)), 6);
+}

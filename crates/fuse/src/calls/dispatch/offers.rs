@@ -22,6 +22,7 @@ use crate::calls::compat::io_uring::Asked;
 use crate::calls::dispatch::busiest::Demand;
 use crate::calls::dispatch::leaving::Stage;
 use crate::calls::dispatch::meters::bytes_in;
+use crate::calls::long_reads::Cuts;
 use crate::protocol::abi::{InHeader, NodeId, Opcode, TRANSFER_LOCK_OWNER, TransferIn};
 
 const TALLIED_MAX: usize = 4096;
@@ -41,8 +42,8 @@ pub struct Offers {
 struct Offered {
     reader: CachedReader,
     file_flags: u32,
-    /// A read as long as this may have to keep the lock (`long_reads`).
-    piece_bytes_min: u64,
+    /// A read that may go on has to keep the lock.
+    cuts: Cuts,
     /// `None` if any will do.
     threads: Option<FxHashSet<u32>>,
 }
@@ -50,7 +51,7 @@ struct Offered {
 impl Offered {
     fn read(&self, thread: u32, read: TransferIn) -> Option<Vec<Bytes>> {
         let holds = self.file_flags == read.file_flags
-            && u64::from(read.size) < self.piece_bytes_min
+            && !self.cuts.may_follow(read.size.into())
             && self.threads.as_ref().is_none_or(|it| it.contains(&thread));
         holds.then(|| self.reader.read(read.offset, read.size as usize))?
     }
@@ -149,10 +150,7 @@ impl Adapter {
                 threads.insert(thread);
                 threads
             });
-            readers.insert(
-                number,
-                Offered { reader, file_flags, piece_bytes_min: self.piece_bytes_min(), threads },
-            );
+            readers.insert(number, Offered { reader, file_flags, cuts: self.cuts(), threads });
         }
     }
 
