@@ -296,6 +296,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A job that reads its own file by sendfile is barred](bugs/sendfile-barred-its-job.md)
 - [A file's handle is stale after another client has lost a lock in it](bugs/a-handle-is-stale-beside-a-lost-lock.md)
 - [A takeover with many open files stopped every call for tens of seconds](bugs/a-takeover-of-many-files-was-slow.md)
+- [A successor caught up on one directory, and not on those above it](bugs/a-successor-caught-up-on-one-directory-only.md)
 - [A dead node's thread cleared a page that its successor had filled](bugs/a-dead-nodes-thread-cleared-a-page.md)
 - [A full thin disk lost stores to space that was set aside](bugs/a-thin-disk-lost-stores-to-allocated-space.md)
 - [Ganesha keeps a moved directory's old parent](bugs/ganesha-keeps-old-parents.md)

@@ -359,7 +359,7 @@ impl Adapter {
             _ => None,
         };
         let shown = found.as_ref().or(inode.as_ref());
-        shown.inspect(|inode| self.be_present_in(inode));
+        shown.inspect(|inode| self.be_present_in(inode)).inspect(|inode| self.be_present_above(inode));
         if let Some((inode, record)) = shown.and_then(|inode| Some((inode, inode.record?))) {
             let told = inode.attributes.told();
             if inode.attributes.rights.doubts_running_checks() {

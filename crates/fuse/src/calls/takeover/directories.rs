@@ -1,13 +1,13 @@
 //! Making up for the moves of directories that nobody heard of while the mount had no node.
 //!
 //! The kernel may have very many directories, and each costs two locks and a read of the disk. So those in which programs work
-//! come before any call, any other comes when a call names it, and the rest follow at a pace that leaves the node to its jobs.
+//! come before any call, any other comes when a call names it or one below it, and the rest follow at a pace that leaves the node to its jobs.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Pace, pause_for, sleep, spawn};
+use allmend_env::{Pace, failpoint, pause_for, sleep, spawn};
 use allmend_fs::FileId;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -68,11 +68,19 @@ impl Adapter {
         }
     }
 
+    /// Does that for `inode` and all above it, since `getcwd` shows those too.
+    pub(super) fn be_present_above(&self, inode: &Inode) {
+        if can_move(inode) && !self.succession().heeds_all.get() {
+            self.way_up(inode.id).for_each(|dir| self.be_present_in(&dir));
+        }
+    }
+
     /// Does that for every directory, the open ones at once.
     pub(super) async fn catch_up_on_all(self: Rc<Self>) {
         let mut directories = self.cache.inodes.borrow().all();
         directories.retain(|inode| can_move(inode));
         let pace = Pace::default();
+        failpoint("fuse.catch_up.all").await;
         for open in directories.iter().filter(|it| it.opens.get() > 0) {
             pace.step().await;
             self.be_present_in(open);
@@ -83,6 +91,7 @@ impl Adapter {
             }
             self.be_present_in(inode);
         }
+        self.succession().heeds_all.set(true);
         for presence in directories.iter().filter_map(|it| it.file.presence.get()?.as_ref()) {
             presence.take_effect().await;
         }

@@ -108,6 +108,8 @@ pub struct Succession {
     /// See [`Succession::note_dropped_writes`].
     losses_told: Cell<u64>,
     has_barred_descriptors: Cell<bool>,
+    /// Whether it has begun to catch up on every directory that the kernel had.
+    heeds_all: Cell<bool>,
     /// The changes that an earlier process had begun, by the numbers of their requests.
     half_made: RefCell<FxHashMap<u64, begun::Mark>>,
     openings: openings::Openings,
@@ -155,6 +157,7 @@ impl Adapter {
             lockers: RefCell::default(),
             losses_told: Cell::default(),
             has_barred_descriptors: Cell::default(),
+            heeds_all: Cell::default(),
             half_made: RefCell::default(),
             openings: Default::default(),
         });
