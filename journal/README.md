@@ -210,6 +210,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [hunting-for-chance-in-the-guests](checks/hunting-for-chance-in-the-guests.md): what varies under a clock of instructions, and how to force it.
 - [A record of requests at `0ffce882`](checks/a-record-of-requests-at-0ffce882.md)
 - [A record of requests at `2d18e68b`](checks/a-record-of-requests-at-2d18e68b.md)
+- [A record of requests at `23b594c7`](checks/a-record-of-requests-at-23b594c7.md)
 - [The fixes of takeovers, at badc745c](checks/a-tester-on-the-fixes-of-takeovers.md)
 - [Cached reads, mappings and programs at `0ffce882`](checks/cached-reads-and-programs-at-0ffce882.md)
 - [Upgrades and the operator's tools at `0ffce882`](checks/upgrades-and-tools-at-0ffce882.md)
