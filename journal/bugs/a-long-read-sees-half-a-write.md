@@ -54,7 +54,7 @@ A read can still mix:
 - if its thread stands still between two pieces for longer than the lock is kept, or for 3 s in all, or its node is replaced just then;
 - without that setting, if it is of over 32 MiB into an aligned buffer, or follows other such reads across a multiple of 32 MiB;
 - without that setting, if it has 64 segments or more, and a request runs out of pages below 128 KiB, or at a multiple of a page up to 512 KiB;
-- if its file has a writable mapping;
+- with `--writable-mappings`, if its file is open for reading and writing on that node;
 - with that setting, on a mount that an earlier release has begun, since `max_read` is fixed when it is mounted.
 
 ## Tests

@@ -12,15 +12,17 @@ A successor looks at working and open directories at once, with all above them. 
 
 ## Fix
 
-Until the background has reached every directory, a call in one has the successor look at all above it too (`be_present_above`).
+Until the background has reached every directory, a call in one first waits until those above it have been followed, for 1 s at most (`follow_above`). `fchdir` makes such a call, to check the right to enter.
+
+A first form only began that, and `getcwd` straight after the call was still old.
 
 ## Cost
 
-For that time, each such call walks up the node's table of inodes.
+For that time, each such call walks up the node's table of inodes. One that has come by a path finds nothing to wait for.
 
 ## What is left
 
-The node does not know of `O_PATH` descriptors, and the call does not wait for the look. So `getcwd` is old until a moment after the first request there.
+A call does not wait for a directory that another has just begun to follow, so its `getcwd` can be old for a moment. So can `/proc` for the `O_PATH` descriptor, until a call goes through it.
 
 ## Test
 

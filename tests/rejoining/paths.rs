@@ -67,15 +67,8 @@ fn nor_does_the_successor_of_a_dead_node_let_a_job_enter_one_before_it_is_listed
 fn a_call_in_a_directory_has_the_successor_catch_up_on_those_above_it() {
     let rig = Rig::new(&[]);
     rig.shell("mkdir -p 0/shot/sub");
-    let job = rig.job(
-        "held = os.open('shot/sub', os.O_PATH); pause(); os.fchdir(held); os.listdir()
-def path():
-    try: return os.getcwd()[-8:]
-    except FileNotFoundError: return 'moving'
-until = time.monotonic() + 20
-while path() != 'take/sub' and time.monotonic() < until: time.sleep(0.01)
-say(path())",
-    );
+    let job =
+        rig.job("held = os.open('shot/sub', os.O_PATH); pause(); os.fchdir(held); say(os.getcwd()[-8:])");
     rig.replace_node(Fault::Kill, || {
         rig.node(0).set_later_failpoints("fuse.catch_up.all hold");
         rig.shell("mv 1/shot 1/take");

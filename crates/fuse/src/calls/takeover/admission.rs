@@ -276,6 +276,9 @@ impl Adapter {
     ) -> Answer {
         let (succession, handle) = (&admitted.succession, handle_of(opcode, request));
         self.ask_patience_for(kind, request.inode()).await;
+        if !succession.heeds_all.get() && kind != Kind::Release {
+            Box::pin(self.follow_above(request.inode())).await;
+        }
         let is_risky = || match kind {
             Kind::Change => true,
             // It may end the evidence that a lock or a page has outlasted the lease.
@@ -359,7 +362,7 @@ impl Adapter {
             _ => None,
         };
         let shown = found.as_ref().or(inode.as_ref());
-        shown.inspect(|inode| self.be_present_in(inode)).inspect(|inode| self.be_present_above(inode));
+        shown.inspect(|inode| self.be_present_in(inode));
         if let Some((inode, record)) = shown.and_then(|inode| Some((inode, inode.record?))) {
             let told = inode.attributes.told();
             if inode.attributes.rights.doubts_running_checks() {

@@ -68,10 +68,14 @@ impl Adapter {
         }
     }
 
-    /// Does that for `inode` and all above it, since `getcwd` shows those too.
-    pub(super) fn be_present_above(&self, inode: &Inode) {
-        if can_move(inode) && !self.succession().heeds_all.get() {
-            self.way_up(inode.id).for_each(|dir| self.be_present_in(&dir));
+    /// For a call that may have come to `dir` by a descriptor, and so has named none of the directories above it.
+    pub(super) async fn follow_above(&self, dir: NodeId) {
+        if self.inode(dir).is_ok_and(|it| can_move(&it))
+            && let Some(nearest) = self.way_up(dir).skip(1).find(|it| is_unheeded(it))
+        {
+            let this = self.this.upgrade().expect("it is in use");
+            // The call may have locked a directory on the way.
+            pause_for(FOLLOWING_TURN, spawn(this.follow_upwards([nearest].into()))).await;
         }
     }
 

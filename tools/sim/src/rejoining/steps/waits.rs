@@ -134,8 +134,13 @@ pub fn amid_a_long_read(pieces: &[u64], pause: Duration) -> usize {
         trial.make(VICTIM, &longer).await.expect("nothing has failed");
         let (count, pieces) = (Rc::new(Cell::new(0)), pieces.to_vec());
         let counter = count.clone();
+        // Either descriptor bypasses the page cache, and allows no stores.
+        let access = match hall.seats[VICTIM].mappings {
+            allmend_fuse::Mappings::Writable => libc::O_RDONLY,
+            _ => libc::O_RDWR,
+        };
         let reader = trial.start(VICTIM, async move |caller| {
-            let (file, mut offset) = (caller.open("a/f", libc::O_RDWR).await?, 0);
+            let (file, mut offset) = (caller.open("a/f", access).await?, 0);
             for length in pieces {
                 offset += caller.process.read(&file, offset, length).await?.len() as u64;
                 counter.update(|count| count + 1);
