@@ -252,6 +252,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Half a login stopped every fence on LIO](bugs/half-a-login-stopped-every-fence.md)
 - [A long read saw half of a write](bugs/a-long-read-sees-half-a-write.md)
 - [A cached read ends short before its error](bugs/a-cached-read-ends-short-before-an-error.md)
+- [A populated mapping never returns at a damaged block](bugs/a-populated-mapping-never-returns-at-damage.md)
 - [A write that succeeded was seen torn](bugs/a-finished-write-was-seen-torn.md)
 - [A create never returned after a takeover](bugs/a-create-spun-after-a-takeover.md)
 - [The turn of renames jammed](bugs/the-turn-of-renames-jammed.md)
