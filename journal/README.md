@@ -210,6 +210,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [hunting-for-chance-in-the-guests](checks/hunting-for-chance-in-the-guests.md): what varies under a clock of instructions, and how to force it.
 - [A record of requests at `0ffce882`](checks/a-record-of-requests-at-0ffce882.md)
 - [A record of requests at `2d18e68b`](checks/a-record-of-requests-at-2d18e68b.md)
+- [A record of requests at `23b594c7`](checks/a-record-of-requests-at-23b594c7.md)
 - [The fixes of takeovers, at badc745c](checks/a-tester-on-the-fixes-of-takeovers.md)
 - [Cached reads, mappings and programs at `0ffce882`](checks/cached-reads-and-programs-at-0ffce882.md)
 - [Upgrades and the operator's tools at `0ffce882`](checks/upgrades-and-tools-at-0ffce882.md)
@@ -253,6 +254,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Half a login stopped every fence on LIO](bugs/half-a-login-stopped-every-fence.md)
 - [A long read saw half of a write](bugs/a-long-read-sees-half-a-write.md)
 - [A cached read ends short before its error](bugs/a-cached-read-ends-short-before-an-error.md)
+- [A populated mapping never returns at a damaged block](bugs/a-populated-mapping-never-returns-at-damage.md)
 - [A write that succeeded was seen torn](bugs/a-finished-write-was-seen-torn.md)
 - [A create never returned after a takeover](bugs/a-create-spun-after-a-takeover.md)
 - [The turn of renames jammed](bugs/the-turn-of-renames-jammed.md)
@@ -298,6 +300,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A job that reads its own file by sendfile is barred](bugs/sendfile-barred-its-job.md)
 - [A file's handle is stale after another client has lost a lock in it](bugs/a-handle-is-stale-beside-a-lost-lock.md)
 - [A takeover with many open files stopped every call for tens of seconds](bugs/a-takeover-of-many-files-was-slow.md)
+- [A successor caught up on one directory, and not on those above it](bugs/a-successor-caught-up-on-one-directory-only.md)
 - [A dead node's thread cleared a page that its successor had filled](bugs/a-dead-nodes-thread-cleared-a-page.md)
 - [A full thin disk lost stores to space that was set aside](bugs/a-thin-disk-lost-stores-to-allocated-space.md)
 - [Ganesha keeps a moved directory's old parent](bugs/ganesha-keeps-old-parents.md)
