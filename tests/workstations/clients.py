@@ -330,11 +330,14 @@ class SmbLock:
         self.line.write(struct.pack(">I", len(message)) + message)
         self.line.flush()
 
+    def receive(self):
+        return self.line.read(*struct.unpack(">I", self.line.read(4)))
+
     def call(self, command, body):
         self.send(self.header(command) + body)
         status = self.PENDING
         while status == self.PENDING:
-            reply = self.line.read(*struct.unpack(">I", self.line.read(4)))
+            reply = self.receive()
             status, tree, self.session = struct.unpack_from("<8xI24xIQ", reply)
         if command == self.TREE_CONNECT:
             self.tree = tree

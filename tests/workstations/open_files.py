@@ -14,7 +14,7 @@ from functools import partial
 
 from clients import BareNfs, Nfs
 from publishing import name, node, put, refusal, server, shown
-from single_requests import DELETES_AT_CLOSE, SmbRequests
+from single_requests import DELETES_AT_CLOSE, CachingSmb, SmbRequests, locking
 
 ACCESS_DENIED, NOT_FOUND, COLLISION = 0xC0000022, 0xC0000034, 0xC0000035
 ALL_ABOUT_IT, ITS_SIZE, READ_AS_WINDOWS = 18, 20, 0x120089
@@ -104,8 +104,38 @@ def is_not_shown_what_a_job_has_replaced():
     assert client.read(linuxs) == client.read(others) == b"old"
 
 
+def is_not_shown_what_a_job_has_removed():
+    """Linux would give the old handle to a program that saves under that name."""
+    client = SmbRequests()
+    for remove in (os.unlink, lambda path: os.rename(path, node / "backup")):
+        put(scene="old")
+        linuxs, others = (client.begin("scene", rights)[0] for rights in (client.CHANGE, READ_AS_WINDOWS))
+        remove(node / "scene")
+        assert refusal(client.query, linuxs, ALL_ABOUT_IT) == hex(NOT_FOUND), "the name seems to exist"
+        client.query(others, ALL_ABOUT_IT)
+        assert client.read(linuxs) == b"old"
+        client.close(linuxs)
+        client.close(others)
+
+
+def filters_what_it_has_unlinked():
+    """As `(rm scene; filter >scene) <scene` does. Linux finds only the newer of two handles by their name."""
+    put(scene="old")
+    client = SmbRequests()
+    old = client.begin("scene", client.READ)[0]
+    assert client.unlink("scene") == 0
+    new = client.begin("scene", client.CHANGE, how=client.MAKE)[0]
+    client.write(new, client.read(old).upper())
+    client.close(new)
+    assert shown() == {"scene": "OLD"}
+    # By now a program may have got the old handle for the name.
+    assert refusal(client.read, old)
+    client.begin("scene", client.CHANGE)
+    assert refusal(client.read, old)
+
+
 def rewrites_what_it_has_unlinked():
-    """As `(rm scene; filter >scene) <scene` does."""
+    """It goes on reading after the new version has been closed."""
     put(scene="old", part="")
     client = SmbRequests()
     old = client.begin("scene", client.READ)[0]
@@ -229,8 +259,53 @@ def reads_unopened():
     list(ThreadPoolExecutor(4).map(read, range(4)))
 
 
+def is_asked_for_its_writes():
+    """Linux 6.12 keeps a write in its cache past the unlock, and sends it at a break."""
+    socket.setdefaulttimeout(30)
+    client = CachingSmb()
+    for count, call in [(1, fcntl.lockf), (1 << 63, fcntl.flock)]:
+        put(counter="0")
+        file = client.open("counter")
+        client.lock(file, client.EXCLUSIVE, count)
+        client.lock(file, client.UNLOCKED, count)
+        assert not is_free("counter", call), "a job has overtaken the write"
+        assert client.next_break() == file
+        client.write(file, b"1")
+        assert not is_free("counter", call), "a job has overtaken the next write"
+        client.answer(file)
+        client.outcomes(1)
+        assert is_free("counter", call) and shown() == {"counter": "1"}
+        # A lock for reading ends at once, and a close ends any.
+        client.lock(file, client.SHARED, count)
+        client.lock(file, client.UNLOCKED, count)
+        assert is_free("counter", call)
+        client.lock(file, client.EXCLUSIVE, count)
+        client.lock(file, client.UNLOCKED, count)
+        client.close(file)
+        assert is_free("counter", call)
+        client.breaks.clear()
+
+
+def locks_again_at_once():
+    """Through the same handle, and through another. The cached write may come through either."""
+    socket.setdefaulttimeout(30)
+    put(counter="0")
+    client, stranger = CachingSmb(), SmbRequests()
+    first, second = client.open("counter"), client.open("counter")
+    client.lock(first, client.EXCLUSIVE)
+    client.write(second, b"1")
+    assert refusal(stranger.write, stranger.begin("counter", stranger.CHANGE)[0], b"7")
+    for file in (first, second):
+        client.lock(first, client.UNLOCKED)
+        client.send(client.header(client.LOCK) + locking(file, client.EXCLUSIVE))
+        assert client.next_break() == first
+        client.answer(first)
+        assert client.outcomes(2)[client.LOCK] == 0
+        assert not is_free("counter") and not is_free("counter", fcntl.lockf)
+
+
 def writes_after_its_unlock():
-    """Linux 6.12 keeps the write in its cache until then."""
+    """With `nolease`, Linux 6.12 does not show that it would answer a break."""
     put(counter="0")
     client = SmbRequests()
     file = client.begin("counter", client.CHANGE)[0]

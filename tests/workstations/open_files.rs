@@ -41,7 +41,17 @@ fn nor_after_another_clients_save_that_keeps_a_backup() {
 }
 
 #[test]
+fn after_a_jobs_delete_linuxs_smb_client_hears_that_the_name_is_gone() {
+    expect(Gateway::samba, "is_not_shown_what_a_job_has_removed");
+}
+
+#[test]
 fn a_program_reads_what_it_has_unlinked_over_smb_while_it_writes_the_next_version() {
+    expect(Gateway::samba, "filters_what_it_has_unlinked");
+}
+
+#[test]
+fn a_program_reads_what_it_has_unlinked_over_smb_after_the_next_version_is_closed() {
     allmend_env::known_bug(
         "a-save-over-smb-read-back-the-old-version",
         "the old version is out of reach",
@@ -87,6 +97,16 @@ fn each_nfs_read_is_answered_while_the_server_tries_to_close_its_file() {
     rig.shell(&format!("cc -D_GNU_SOURCE -shared -fPIC -o {library}.so {library}.c"));
     let gateway = Gateway::ganesha_with(&rig, 0, &format!("LD_PRELOAD={library}.so"));
     rig.run_command(script_command(&rig, &gateway, "open_files.py", "reads_unopened")).expect_success();
+}
+
+#[test]
+fn the_lock_of_linuxs_smb_client_lasts_until_it_has_sent_its_cached_writes() {
+    expect(Gateway::samba, "is_asked_for_its_writes");
+}
+
+#[test]
+fn that_clients_own_handles_are_not_kept_out_meanwhile() {
+    expect(Gateway::samba, "locks_again_at_once");
 }
 
 #[test]

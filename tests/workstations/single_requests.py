@@ -14,14 +14,15 @@ class SmbRequests(SmbLock):
     FLUSH, READ_BYTES, QUERY_DIRECTORY, QUERY_INFO, SET_INFO = 7, 8, 14, 16, 17
     READ, CHANGE, DELETE = 0x80000000, 0xC0000000, 0x10000
     SHARED, EXCLUSIVE, UNLOCKED = 0x11, 0x12, 0x4
+    OPEN, MAKE = 1, 2
 
     def __init__(self):
         self.connect()
 
-    def opening(self, path, rights, shared=7, options=0, extras=b""):
+    def opening(self, path, rights, shared=7, options=0, extras=b"", how=OPEN):
         path = path.replace("/", "\\").encode("utf-16le")
         places = 120, len(path), 120 + len(padded(path)) if extras else 0, len(extras)
-        return struct.pack("<H22xI4xIIIHHII", 57, rights, shared, 1, options, *places) + padded(path) + extras
+        return struct.pack("<H22xI4xIIIHHII", 57, rights, shared, how, options, *places) + padded(path) + extras
 
     def begin(self, path, rights=READ | DELETE, **details):
         """Opens a file. Returns its handle, and the time of writing in the reply."""
@@ -30,13 +31,11 @@ class SmbRequests(SmbLock):
 
     def resume(self, path, file):
         """Asks for a handle of an earlier connection."""
-        return self.begin(
-            path, self.CHANGE, extras=struct.pack("<4xHH2xHI4s4x", 16, 4, 24, 16, b"DHnC") + file
-        )[0]
+        return self.begin(path, self.CHANGE, extras=extra(b"DHnC", file))[0]
 
     def lock(self, file, how, count=1 << 63):
         """Without a `count` it is what Linux sends for `flock`."""
-        self.call(self.LOCK, struct.pack("<HH4x16sQQI4x", 48, 1, file, 0, count, how))
+        self.call(self.LOCK, locking(file, how, count))
 
     def end(self, file):
         """Closes a file, and returns the time of writing in the reply."""
@@ -83,11 +82,65 @@ class SmbRequests(SmbLock):
         self.send(message + self.header(self.CLOSE, related) + struct.pack("<H6x16s", 24, OPENED))
         statuses, reply = [], b""
         while len(statuses) < 2 + len(settings):
-            reply = reply or self.line.read(*struct.unpack(">I", self.line.read(4)))
+            reply = reply or self.receive()
             status, length = struct.unpack_from("<8xI8xI", reply)
             statuses += [status] * (status != self.PENDING)
             reply = reply[length or len(reply) :]
         return next(filter(None, statuses), 0)
+
+
+class CachingSmb(SmbRequests):
+    """Opens files as Linux does by default, and treats a break of an oplock as that does."""
+
+    BREAK, NONE, CACHING_LEVELS = 18, 0, 0xF
+
+    def __init__(self):
+        self.breaks = []
+        super().__init__()
+
+    def open(self, path, rights=SmbRequests.CHANGE):
+        extras = extra(b"DHnQ", bytes(16), is_last=False) + extra(b"QFid", b"")
+        return self.begin(path, rights, extras=extras)[0]
+
+    def is_break(self, message):
+        if is_unasked := message[24:32] == b"\xff" * 8:
+            self.breaks.append(struct.unpack_from("<B5x16s", message, 66))
+        return is_unasked
+
+    def receive(self):
+        while self.is_break(message := super().receive()):
+            pass
+        return message
+
+    def next_break(self):
+        """Returns the handle of a break that the client would answer."""
+        while not self.breaks:
+            message = super().receive()
+            assert self.is_break(message) or struct.unpack_from("<8xI", message) == (self.PENDING,), message
+        level, file = self.breaks.pop(0)
+        assert level != self.NONE and not level & self.CACHING_LEVELS, level
+        return file
+
+    def answer(self, file):
+        """Does not wait for the reply."""
+        self.send(self.header(self.BREAK) + struct.pack("<H6x16s", 24, file))
+
+    def outcomes(self, count):
+        """The statuses of the next replies, by their commands."""
+        found = {}
+        while len(found) < count:
+            status, command = struct.unpack_from("<8xIH", self.receive())
+            found |= {} if status == self.PENDING else {command: status}
+        return found
+
+
+def extra(tag, data, is_last=True):
+    places = 0 if is_last else 24 + len(data), 16, 4, 24 if data else 0, len(data)
+    return struct.pack("<IHH2xHI4s4x", *places, tag) + data
+
+
+def locking(file, how, count=1 << 63):
+    return struct.pack("<HH4x16sQQI4x", 48, 1, file, 0, count, how)
 
 
 def padded(data):

@@ -11,15 +11,19 @@
 #include <dlfcn.h>
 #include <stdint.h>
 
+#include "flushes.h"
 #include "marks.h"
 #include "orphans.h"
 #include "rebind.h"
+#include "requests.h"
 
 #define SHARES_DELETION 4
 #define MAY_DELETE 0x10000
 // Linux's client asks for these. Others spell their rights out.
 #define GENERIC_READ_OR_WRITE 0xC0000000
+#define GENERIC_WRITE 0x40000000
 #define DELETES_AT_CLOSE 0x1000
+#define WAS_CREATED 2
 
 #define STATUS_ACCESS_DENIED 0xC0000022
 #define STATUS_FILE_INVALID 0xC0000098
@@ -29,14 +33,9 @@ struct file_id {
     uint64_t parts[3];
 };
 
-struct bytes {
-    void *start;
-    size_t count;
-};
-
 static bool (*their_entry)(void *, void *file, uid_t, uint64_t, uint16_t, void *, uint32_t shared, uint32_t);
 static uint32_t (*their_create)(void *, void *, void *, void *, uint32_t rights, uint32_t, uint32_t, uint32_t options, uint32_t, uint32_t,
-                                void *, uint64_t, uint32_t, void *, void *, void **file, void *, void *, void *);
+                                void *, uint64_t, uint32_t, void *, void *, void **file, int *outcome, void *extras, void *);
 static void (*their_doom)(void *file, void *, void *, void *);
 static void *(*their_first_open)(void *, struct file_id, bool);
 static uint32_t (*their_parse)(void *, struct bytes, void *extras);
@@ -45,6 +44,9 @@ static void *(*next_open)(void *file, bool);
 
 // The handles that have asked for their file's deletion, those that forbid it, and those that Linux's client may have opened to rename.
 static struct marks deleting = NO_MARKS, guarding = NO_MARKS, moving = NO_MARKS;
+
+// The last handle that Samba has entered, if it has got an oplock. That takes another configuration than the shipped one.
+static const void *last_with_oplock;
 
 void forget_open(const void *file)
 {
@@ -71,16 +73,24 @@ static void orphan_from(void *file)
         note_orphan(file);
 }
 
+// Linux's client asks for the file's number in each open. It asks for a lasting handle unless its oplocks are turned off.
+static bool is_ready_for_breaks(const void *extras)
+{
+    return extras && find_extra(extras, "QFid") && (find_extra(extras, "DHnQ") || find_extra(extras, "DH2Q"));
+}
+
 // Linux's client sends an open with only the right to delete, the rename and the close all at once. Its delete is
 // an open and a close in one message.
 static uint32_t our_create(void *layer, void *request, void *dir, void *name, uint32_t rights, uint32_t shared, uint32_t how, uint32_t options,
                            uint32_t attributes, uint32_t oplock, void *lease, uint64_t size, uint32_t flags, void *acl, void *extended,
-                           void **file, void *outcome, void *extras, void *answers)
+                           void **file, int *outcome, void *extras, void *answers)
 {
     uint32_t status = their_create(layer, request, dir, name, rights, shared, how, options, attributes, oplock, lease, size, flags, acl,
                                    extended, file, outcome, extras, answers);
     if (request && status == 0 && rights & GENERIC_READ_OR_WRITE)
-        note_linuxs(*file);
+        note_linuxs(*file, outcome && *outcome == WAS_CREATED);
+    if (request && status == 0 && rights & GENERIC_WRITE && is_ready_for_breaks(extras) && *file != last_with_oplock)
+        note_cached_writes(*file);
     if (!request || !is_opening_in_chain())
         return status;
     if (status == 0 && options & DELETES_AT_CLOSE)
@@ -95,6 +105,7 @@ static uint32_t our_create(void *layer, void *request, void *dir, void *name, ui
 static bool our_entry(void *modes, void *file, uid_t user, uint64_t request, uint16_t oplock, void *lease, uint32_t shared, uint32_t rights)
 {
     set_mark(&guarding, (uintptr_t)file, !(shared & SHARES_DELETION));
+    last_with_oplock = oplock ? file : NULL;
     return their_entry(modes, file, user, request, oplock, lease, shared, rights);
 }
 

@@ -3,9 +3,12 @@
 // has another file, such a handle counts as closed:
 //
 // - For queries. That fails the name's lookup, and so its open.
-// - For reads and changes too, if the client itself took the name, since it can trust its cache and leave the lookup out.
+// - For reads and changes too, if the client itself took the name, since it can trust its cache and leave the lookup out. But of two
+//   handles with one name it finds only the newer. So the old one works until the handle that has made the new file is closed.
 //
-// It can always be unlocked and closed. The name is the one that the client knows: Samba's own follows other clients' renames too.
+// While the name has no file, a query says so, unless the client itself has deleted it.
+//
+// A handle can always be unlocked and closed. Its name is the one that the client knows: Samba's own follows others' renames too.
 
 #include "orphans.h"
 
@@ -15,25 +18,28 @@
 #include <string.h>
 #include <sys/stat.h>
 
+#include "descriptors.h"
 #include "marks.h"
-#include "rebind.h"
 
-typedef uint32_t serve(void *request);
-
-static serve *their_query, *their_change, *their_read, *their_write;
-static void *(*their_find)(void *request, uint64_t, uint64_t);
 static int (*descriptor_of)(const void *file);
 // From the top of the share, which is the working directory.
 static const char *(*name_of)(const void *file);
 
-static struct marks orphans = NO_MARKS;
-
 // A handle of Linux's client.
 struct handle {
     const void *file;
+    // Unlike that address, this is never used again.
+    uint64_t number;
     char *name;
+    // Whether that led anywhere at the open. A stream's does not, nor one that Samba translates.
+    bool had_name;
     // Whether Samba still had that name for it when the request began.
     bool was_agreed;
+    // Whether the client has asked to delete or replace the file.
+    bool is_orphan;
+    // The first handle by which it has since made a file of that name.
+    const void *cover;
+    uint64_t cover_number;
 };
 
 // Only the thread that serves requests uses this tree.
@@ -57,24 +63,44 @@ static void take_sambas_name(struct handle *handle)
         abort();
 }
 
-// The kind of request that is under way.
-static __thread enum purpose { OTHER, QUERY, ACCESS } purpose;
-
-void note_linuxs(const void *file)
+// twalk_r comes to most nodes three times. This gives each handle once, and NULL otherwise.
+static struct handle *visited(const void *node, VISIT visit)
 {
+    return visit == postorder || visit == leaf ? *(struct handle *const *)node : NULL;
+}
+
+static void cover_orphan(const void *node, VISIT visit, void *newer)
+{
+    struct handle *handle = visited(node, visit), *cover = newer;
+    if (handle && handle->is_orphan && !handle->cover && strcmp(handle->name, cover->name) == 0) {
+        handle->cover = cover->file;
+        handle->cover_number = cover->number;
+    }
+}
+
+void note_linuxs(const void *file, bool is_new)
+{
+    static uint64_t count;
+    struct stat named;
     forget_orphan(file);
     struct handle *handle = calloc(1, sizeof *handle);
     if (!handle)
         abort();
     handle->file = file;
+    handle->number = ++count;
     take_sambas_name(handle);
+    handle->had_name = stat(handle->name, &named) == 0;
+    if (is_new)
+        twalk_r(handles, cover_orphan, handle);
     if (!tsearch(handle, &handles, compare_handles))
         abort();
 }
 
 void note_orphan(const void *file)
 {
-    set_mark(&orphans, (uintptr_t)file, true);
+    struct handle *handle = find_handle(file);
+    if (handle)
+        handle->is_orphan = true;
 }
 
 void forget_orphan(const void *file)
@@ -85,81 +111,55 @@ void forget_orphan(const void *file)
         free(handle->name);
         free(handle);
     }
-    set_mark(&orphans, (uintptr_t)file, false);
 }
 
-// While the name is free the handle works, since programs delete their scratch files as soon as they have opened them.
-static bool has_successor(const struct handle *handle)
+static enum standing look_up(const struct handle *handle)
 {
     struct stat named, own;
     if (stat(handle->name, &named) != 0)
-        return errno != ENOENT && errno != ENOTDIR;
-    return fstat(descriptor_of(handle->file), &own) != 0 || own.st_dev != named.st_dev || own.st_ino != named.st_ino;
+        return errno == ENOENT || errno == ENOTDIR ? ABSENT : TAKEN;
+    return fstat(descriptor_of(handle->file), &own) == 0 && is_same(&own, &named) ? AS_KNOWN : TAKEN;
 }
 
-static void *our_find(void *request, uint64_t lasting, uint64_t passing)
+enum standing standing_of(const void *file)
 {
-    void *file = their_find(request, lasting, passing);
-    struct handle *handle = purpose == OTHER ? NULL : find_handle(file);
-    if (!handle)
-        return file;
-    return (purpose == QUERY || is_marked(&orphans, (uintptr_t)file)) && has_successor(handle) ? NULL : file;
+    struct handle *handle = find_handle(file);
+    enum standing name = handle ? look_up(handle) : AS_KNOWN;
+    // Programs delete their scratch files as soon as they have opened them.
+    return name == ABSENT && (handle->is_orphan || !handle->had_name) ? AS_KNOWN : name;
 }
 
-static uint32_t use(enum purpose kind, serve *theirs, void *request)
+static bool is_covered(const struct handle *handle)
 {
-    enum purpose outer = purpose;
-    purpose = kind;
-    uint32_t status = theirs(request);
-    purpose = outer;
-    return status;
+    struct handle *cover = find_handle(handle->cover);
+    return cover && cover->number == handle->cover_number && strcmp(cover->name, handle->name) == 0;
 }
 
-static uint32_t our_query(void *request)
+bool may_access(const void *file)
 {
-    return use(QUERY, their_query, request);
+    struct handle *handle = find_handle(file);
+    return !handle || !handle->is_orphan || is_covered(handle) || look_up(handle) != TAKEN;
 }
 
-// Called for each handle before a request that may be a rename, and after it.
 static void follow_rename(const void *node, VISIT visit, void *is_after)
 {
-    struct handle *handle = *(struct handle *const *)node;
-    if (visit != postorder && visit != leaf)
+    struct handle *handle = visited(node, visit);
+    if (!handle)
         return;
     bool is_agreed = strcmp(handle->name, name_of(handle->file)) == 0;
-    if (is_after && handle->was_agreed && !is_agreed)
+    if (*(bool *)is_after && handle->was_agreed && !is_agreed)
         take_sambas_name(handle);
     handle->was_agreed = is_agreed;
 }
 
-static uint32_t our_change(void *request)
+void follow_renames(bool is_after)
 {
-    twalk_r(handles, follow_rename, NULL);
-    uint32_t status = use(ACCESS, their_change, request);
-    twalk_r(handles, follow_rename, request);
-    return status;
+    twalk_r(handles, follow_rename, &is_after);
 }
 
-static uint32_t our_read(void *request)
+bool prepare_orphans(void)
 {
-    return use(ACCESS, their_read, request);
-}
-
-static uint32_t our_write(void *request)
-{
-    return use(ACCESS, their_write, request);
-}
-
-bool watch_orphans_of(const void *member)
-{
-    static const struct rebinding calls[] = {
-        {"file_fsp_smb2", our_find, &their_find},
-        {"smbd_smb2_request_process_getinfo", our_query, &their_query},
-        {"smbd_smb2_request_process_setinfo", our_change, &their_change},
-        {"smbd_smb2_request_process_read", our_read, &their_read},
-        {"smbd_smb2_request_process_write", our_write, &their_write},
-    };
     descriptor_of = dlsym(RTLD_DEFAULT, "fsp_get_pathref_fd");
     name_of = dlsym(RTLD_DEFAULT, "fsp_str_dbg");
-    return descriptor_of && name_of && rebind(member, calls, sizeof calls / sizeof *calls);
+    return descriptor_of && name_of;
 }

@@ -3,11 +3,21 @@
 
 #include <stdbool.h>
 
-// Takes over those calls of the library in which the address `member` lies.
-bool watch_orphans_of(const void *member);
+// Finds the functions of Samba's that this needs.
+bool prepare_orphans(void);
 
-// The handle is one that Linux's client has opened for a program.
-void note_linuxs(const void *file);
+// The handle is one that Linux's client has opened for a program. `is_new` says that this has made the file.
+void note_linuxs(const void *file, bool is_new);
+
+// What a query through the handle may say of its name. One that cannot be looked up counts as taken by another file.
+enum standing { AS_KNOWN, ABSENT, TAKEN };
+enum standing standing_of(const void *file);
+
+// Whether the handle may be used to read or change its file.
+bool may_access(const void *file);
+
+// For before a request that may be a rename, and after it.
+void follow_renames(bool is_after);
 
 // The client that has this handle has asked to delete or replace its file.
 void note_orphan(const void *file);

@@ -1,6 +1,7 @@
 // - Samba takes no fcntl lock on bytes that the client has locked already, even through another handle. But such a lock ends with
 //   its descriptor. Here each handle has its own.
 // - A lock of all bytes is an flock too: see flocks.h.
+// - An unlock may have to wait for the client's writes: see flushes.c.
 
 #include "ranges.h"
 
@@ -8,12 +9,15 @@
 #include <errno.h>
 #include <stdint.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/file.h>
 
 #include "flocks.h"
+#include "flushes.h"
 #include "rebind.h"
 
 #define FOR_READING 0
+#define OWNER_BYTES 40
 
 // Samba's record of a lock. That of an owner begins in the same way.
 struct record {
@@ -73,13 +77,34 @@ static bool our_lock(void *file, uint64_t start, uint64_t bytes, int kind, const
     return is_taken;
 }
 
+// An unlock that can outlast its request.
+struct unlock {
+    struct request request;
+    struct record *own, owner;
+};
+
+static void unlock_range(void *unlock)
+{
+    struct unlock *it = unlock;
+    struct request *request = &it->request;
+    their_unlock(request->file, request->start, request->bytes, request->kind, &it->owner, it->own, request->held_count);
+    if (is_for_whole_file(request))
+        end_flock(descriptor_of(request->file));
+    free(it->own);
+    free(it);
+}
+
+// Samba does not look at the result.
 static bool our_unlock(void *file, uint64_t start, uint64_t bytes, int kind, const void *owner, const void *held, int count)
 {
-    struct request request = {file, start, bytes, kind, owner, held, count};
-    struct record *own = narrow(&request);
-    bool has_ended = their_unlock(file, start, bytes, kind, owner, request.held, request.held_count);
-    free(own);
-    return (!is_for_whole_file(&request) || end_flock(descriptor_of(file))) && has_ended;
+    struct unlock *unlock = calloc(1, sizeof *unlock);
+    if (!unlock)
+        abort();
+    unlock->request = (struct request){file, start, bytes, kind, owner, held, count};
+    unlock->own = narrow(&unlock->request);
+    memcpy(&unlock->owner, owner, OWNER_BYTES);
+    after_flush(file, kind != FOR_READING, unlock_range, unlock);
+    return true;
 }
 
 bool watch_locks_of(const void *member)

@@ -5,8 +5,8 @@
 // - It looks whether a new name is free, and then renames onto it. Here that is one call.
 // - It takes a file for absent that is replaced just after it has found it. Here the open goes on, as any program's would.
 //
-// opens.c, orphans.c, ranges.c and times.c have the rest. All rely on the arguments of the functions of Samba's that they name. With a
-// release for which those have not been checked the module does nothing, and an exported node then lets Samba neither delete nor rename.
+// The Makefile lists the other parts. All rely on the arguments of the functions of Samba's that they name. With a release for which
+// those have not been checked the module does nothing, and an exported node then lets Samba neither delete nor rename.
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -16,10 +16,11 @@
 #include <sys/xattr.h>
 
 #include "descriptors.h"
+#include "flushes.h"
 #include "opens.h"
-#include "orphans.h"
 #include "ranges.h"
 #include "rebind.h"
+#include "requests.h"
 #include "times.h"
 
 #define MEANT_ATTRIBUTE "system.allmend.meant"
@@ -53,11 +54,6 @@ struct change {
     const char *new_name;
     int flags;
 };
-
-static bool is_same(const struct stat *one, const struct stat *other)
-{
-    return one->st_dev == other->st_dev && one->st_ino == other->st_ino;
-}
 
 // Samba's descriptor of a stream is a pipe.
 static bool is_stream(const struct stat *file)
@@ -209,6 +205,7 @@ static uint32_t our_close(void *request, void *file, int kind)
 {
     struct call outer = current;
     current = (struct call){.file = file, .is_close = true};
+    end_flushes(file);
     uint32_t status = their_close(request, file, kind);
     forget_open(file);
     current = outer;
@@ -266,7 +263,7 @@ EXPORTED uint32_t samba_init_module(void *context)
     bool is_known = (is_older || is_release("4.22.")) && descriptor_of && is_in_chain;
     const void *server = dlsym(RTLD_DEFAULT, "close_file_smb");
     bool is_bound = is_known && rebind(dlsym(RTLD_DEFAULT, "sys_fstat"), &(struct rebinding){"fstat", our_fstat, NULL}, 1)
-        && watch_opens_of(server) && watch_orphans_of(server) && watch_locks_of(server) && watch_times_of(server)
-        && rebind(server, calls, sizeof calls / sizeof *calls);
+        && watch_opens_of(server) && watch_requests_of(server) && watch_locks_of(server) && watch_flushes_of(server)
+        && watch_times_of(server) && rebind(server, calls, sizeof calls / sizeof *calls);
     return is_bound ? 0 : STATUS_REVISION_MISMATCH;
 }
