@@ -12,12 +12,13 @@ from concurrent.futures import ThreadPoolExecutor
 from ctypes import c_uint64
 from functools import partial
 
-from clients import BareNfs, Nfs
+from clients import BareNfs, Nfs, words
 from publishing import name, node, put, refusal, server, shown
 from single_requests import DELETES_AT_CLOSE, CachingSmb, SmbRequests, locking
 
 ACCESS_DENIED, NOT_FOUND, COLLISION = 0xC0000022, 0xC0000034, 0xC0000035
 ALL_ABOUT_IT, ITS_SIZE, READ_AS_WINDOWS = 18, 20, 0x120089
+GETATTR, CHANGE_NUMBER = 9, 1 << 3
 
 
 def is_free(name, call=fcntl.flock, mode=fcntl.LOCK_EX):
@@ -118,6 +119,39 @@ def is_not_shown_what_a_job_has_removed():
         client.close(others)
 
 
+def is_not_shown_where_a_link_led():
+    """Samba's name for the handle is `v1/scene`, and the client's `latest/scene`."""
+    for version in ("v1", "v2"):
+        (node / version).mkdir()
+        put(**{f"{version}/scene": version, f"{version}/part": version})
+    (node / "latest").symlink_to("v1")
+    client = SmbRequests()
+    opened, moved = (client.begin(f"latest/{it}", client.READ)[0] for it in ("scene", "part"))
+    assert client.replace("latest/part", "latest/frame") == 0
+    for file in (opened, moved):
+        client.query(file, ALL_ABOUT_IT)
+    (node / "next").symlink_to("v2")
+    os.rename(node / "next", node / "latest")
+    assert refusal(client.query, opened, ALL_ABOUT_IT), "the name has the old file's attributes"
+    assert refusal(client.query, moved, ALL_ABOUT_IT) == hex(NOT_FOUND)
+    # Samba finds a name in any case, and the module does not.
+    client.query(client.begin("LATEST/SCENE", client.READ)[0], ALL_ABOUT_IT)
+
+
+def is_not_shown_it_by_another_name():
+    """Linux looks a name up through any handle of the file that had it."""
+    put(scene="old", part="new")
+    os.link(node / "scene", node / "backup")
+    client = SmbRequests()
+    old, backup = (client.begin(it, client.READ)[0] for it in ("scene", "backup"))
+    os.unlink(node / "scene")
+    assert refusal(client.query, old, ALL_ABOUT_IT) != hex(NOT_FOUND), "the backup seems to be gone"
+    os.rename(node / "part", node / "scene")
+    assert refusal(client.query, backup, ALL_ABOUT_IT), "the name has the old file's attributes"
+    client.close(old)
+    client.query(backup, ALL_ABOUT_IT)
+
+
 def filters_what_it_has_unlinked():
     """As `(rm scene; filter >scene) <scene` does. Linux finds only the newer of two handles by their name."""
     put(scene="old")
@@ -130,6 +164,7 @@ def filters_what_it_has_unlinked():
     assert shown() == {"scene": "OLD"}
     # By now a program may have got the old handle for the name.
     assert refusal(client.read, old)
+    print(os.stat(node/"scene"), os.listxattr(node/"scene"))
     client.begin("scene", client.CHANGE)
     assert refusal(client.read, old)
 
@@ -245,6 +280,30 @@ def shares_a_lock():
     assert not is_free("database", fcntl.lockf)
 
 
+def shares_a_whole_lock():
+    """Two programs read under a lock of all bytes, through one handle."""
+    put(database="rows")
+    client = SmbRequests()
+    file = client.begin("database", client.READ)[0]
+    for how in (client.SHARED, client.SHARED, client.UNLOCKED):
+        client.lock(file, how)
+    assert not is_free("database")
+    client.lock(file, client.UNLOCKED)
+    assert is_free("database")
+
+
+def sees_a_change_under_a_time_ahead():
+    """Linux's client keeps the bytes that it has while this number stays the same."""
+    client, ahead, numbers = BareNfs(), int(time.time()) + 3600, set()
+    for text in ("old", "new"):
+        put(plate=text)
+        os.utime(node / "plate", (ahead, ahead))
+        numbers.add(client.compound(client.at(client.open("plate")), words(GETATTR, 1, CHANGE_NUMBER)))
+        # The kernel's clock may tick as seldom as that.
+        time.sleep(0.02)
+    assert len(numbers) == 2
+
+
 def reads_unopened():
     """Ganesha opens the file by itself for such reads, and tries to close it every second."""
     (node / "plate").write_bytes(b"7" * (1 << 20))
@@ -318,8 +377,31 @@ def writes_after_its_unlock():
     assert shown() == {"counter": "7"}, "it has overwritten the job's work"
 
 
+def keeps_its_flock():
+    """Linux lets programs share a handle, and unlocks that when any of them closes the file. Each open queries it."""
+    put(counter="0")
+    client = SmbRequests()
+
+    def by(process, call, *arguments):
+        client.process = process
+        return refusal(call, file, *arguments)
+
+    file = client.begin("counter", client.CHANGE)[0]
+    for holder, other in [(0, 1), (1, 2)]:
+        for releaser in (holder, 9):
+            assert not by(holder, client.query, ALL_ABOUT_IT) and not by(other, client.query, ALL_ABOUT_IT)
+            assert not by(holder, client.lock, client.EXCLUSIVE)
+            assert by(other, client.lock, client.EXCLUSIVE)
+            by(other, client.lock, client.UNLOCKED)
+            assert not is_free("counter"), "a job has the lock too"
+            assert not by(releaser, client.lock, client.UNLOCKED) and is_free("counter")
+    # A shell opens the file, has `flock 9` lock it, and closes it.
+    assert not by(3, client.query, ALL_ABOUT_IT) and not by(4, client.lock, client.EXCLUSIVE)
+    assert not by(3, client.lock, client.UNLOCKED) and is_free("counter")
+
+
 def loses_its_flock():
-    """Linux lets two programs share a handle, and unlocks that when the one without a lock closes the file."""
+    """The same by a client that trusts its cache, so that the second program's open sends nothing."""
     put(counter="0")
     client = SmbRequests()
     file = client.begin("counter", client.CHANGE)[0]

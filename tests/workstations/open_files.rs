@@ -41,6 +41,16 @@ fn nor_after_another_clients_save_that_keeps_a_backup() {
 }
 
 #[test]
+fn nor_after_a_job_has_pointed_a_link_on_the_way_elsewhere() {
+    expect(Gateway::samba, "is_not_shown_where_a_link_led");
+}
+
+#[test]
+fn nor_through_a_handle_of_another_name() {
+    expect(Gateway::samba, "is_not_shown_it_by_another_name");
+}
+
+#[test]
 fn after_a_jobs_delete_linuxs_smb_client_hears_that_the_name_is_gone() {
     expect(Gateway::samba, "is_not_shown_what_a_job_has_removed");
 }
@@ -90,6 +100,16 @@ fn each_handle_of_an_smb_client_has_its_own_read_lock() {
 }
 
 #[test]
+fn an_smb_clients_read_lock_keeps_a_jobs_flock_out_until_its_last_holder_unlocks() {
+    expect(Gateway::samba, "shares_a_whole_lock");
+}
+
+#[test]
+fn an_nfs_client_sees_a_change_of_a_file_whose_time_lies_ahead() {
+    expect(Gateway::ganesha, "sees_a_change_under_a_time_ahead");
+}
+
+#[test]
 fn each_nfs_read_is_answered_while_the_server_tries_to_close_its_file() {
     let rig = rig();
     std::fs::write(rig.dir().join("slow_reaper.c"), include_str!("slow_reaper.c")).unwrap();
@@ -114,6 +134,11 @@ fn an_smb_write_that_its_unlock_has_overtaken_spares_a_jobs_work() {
     allmend_env::known_bug("linuxs-smb-client-unlocks-too-soon", "it has overwritten", || {
         expect(Gateway::samba, "writes_after_its_unlock")
     });
+}
+
+#[test]
+fn an_smb_clients_flock_outlasts_the_close_of_a_program_that_has_looked_the_file_up() {
+    expect(Gateway::samba, "keeps_its_flock");
 }
 
 #[test]

@@ -34,6 +34,11 @@ bool lock_whole_file(int fd, int mode, bool (*lock_bytes)(void *), void *request
     return false;
 }
 
+bool has_exclusive_flock(int fd)
+{
+    return mode_of(fd) == LOCK_EX;
+}
+
 bool end_flock(int fd)
 {
     return mode_of(fd) == LOCK_UN || set_flock(fd, LOCK_UN);

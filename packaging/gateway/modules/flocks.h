@@ -8,5 +8,7 @@
 // descriptor is left with what it had.
 bool lock_whole_file(int fd, int mode, bool (*lock_bytes)(void *), void *request);
 
+bool has_exclusive_flock(int fd);
+
 // Ends the flock of `fd`, if it has one. This must come before its close.
 bool end_flock(int fd);

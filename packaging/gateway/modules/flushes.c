@@ -126,10 +126,10 @@ static void ask_in(long microseconds, const struct waiter *waiter)
         abort();
 }
 
-void after_flush(void *file, bool is_exclusive, void (*finish)(void *), void *unlock)
+void after_flush(void *file, bool guards_writes, void (*finish)(void *), void *unlock)
 {
     static uintptr_t count;
-    if (!*link_to_writer(file) || !(is_exclusive || first_waiter(file))) {
+    if (!*link_to_writer(file) || !(guards_writes || first_waiter(file))) {
         count_locks(file, -1);
         finish(unlock);
         return;

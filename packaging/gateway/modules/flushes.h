@@ -10,7 +10,7 @@ bool watch_flushes_of(const void *member);
 void note_cached_writes(const void *file);
 
 // Calls `finish`, which ends a lock of that handle, once the client has sent what it wrote under it. A handle's unlocks keep their order.
-void after_flush(void *file, bool is_exclusive, void (*finish)(void *), void *unlock);
+void after_flush(void *file, bool guards_writes, void (*finish)(void *), void *unlock);
 
 // The client has answered a break of this handle.
 void note_flush(void *file);

@@ -10,6 +10,7 @@
 #include <fcntl.h>
 #include <link.h>
 #include <stdarg.h>
+#include <stdint.h>
 #include <string.h>
 #include <sys/file.h>
 #include <sysexits.h>
@@ -25,6 +26,9 @@
 // The ways to create a file from this one on must leave alone a file that exists.
 #define CREATE_GUARDED 2
 
+// Where Ganesha's record of a file's attributes has the number that tells its versions apart.
+#define CHANGE_OFFSET 0xC0
+
 struct status {
     int major, minor;
 };
@@ -37,6 +41,7 @@ struct request {
 
 static struct status (*their_open)(void *, void *, unsigned flags, int creation, const char *, void *, void *, void *, void *);
 static struct status (*their_wait)(void *descriptor, bool gives_up);
+static void (*their_translation)(const struct stat64 *attributes, char *translated);
 static void (*their_end)(void);
 static void (*their_pause)(void);
 static void (*take_credentials)(const void *credentials);
@@ -155,6 +160,20 @@ static int our_close(int fd)
     return close(fd);
 }
 
+static uint64_t nanoseconds(struct timespec time)
+{
+    return time.tv_sec * UINT64_C(1000000000) + time.tv_nsec;
+}
+
+// Ganesha tells clients that a file has changed by the later of two times. A time of writing that lies ahead would hide every change.
+static void our_translation(const struct stat64 *attributes, char *translated)
+{
+    their_translation(attributes, translated);
+    uint64_t *change = (uint64_t *)(translated + CHANGE_OFFSET);
+    if (*change == nanoseconds(attributes->st_mtim))
+        *change = nanoseconds(attributes->st_ctim);
+}
+
 static void refuse(const char *library)
 {
     fprintf(stderr, "Allmend's module does not fit %s; install nfs-ganesha 5 from bookworm-backports\n", library);
@@ -169,6 +188,7 @@ static void *our_dlopen(const char *path, int flags)
         {"linkat", our_linkat, NULL},
         {"fcntl64", our_fcntl, NULL},
         {"close", our_close, NULL},
+        {"posix2fsal_attributes_all", our_translation, &their_translation},
     };
     struct link_map *backend;
     void *loaded = dlopen(path, flags);

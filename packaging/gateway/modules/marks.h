@@ -37,3 +37,34 @@ static inline void set_mark(struct marks *marks, uintptr_t key, bool is_on)
         abort();
     pthread_mutex_unlock(&marks->mutex);
 }
+
+// A tree of records, each of which begins with the address that it is about. These take no lock.
+static inline int compare_records(const void *one, const void *other)
+{
+    return compare_keys(*(const void *const *)one, *(const void *const *)other);
+}
+
+static inline void *find_record(void **tree, const void *key)
+{
+    void **found = tfind(&key, tree, compare_records);
+    return found ? *found : NULL;
+}
+
+// The tree must have none for that key. The rest of the new one is zeros.
+static inline void *add_record(void **tree, const void *key, size_t bytes)
+{
+    const void **record = calloc(1, bytes);
+    if (!record)
+        abort();
+    *record = key;
+    if (!tsearch(record, tree, compare_records))
+        abort();
+    return record;
+}
+
+static inline void remove_record(void **tree, const void *key)
+{
+    void *record = find_record(tree, key);
+    tdelete(&key, tree, compare_records);
+    free(record);
+}

@@ -16,6 +16,7 @@
 #include "orphans.h"
 #include "rebind.h"
 #include "requests.h"
+#include "sharers.h"
 
 #define SHARES_DELETION 4
 #define MAY_DELETE 0x10000
@@ -54,6 +55,7 @@ void forget_open(const void *file)
     set_mark(&guarding, (uintptr_t)file, false);
     set_mark(&moving, (uintptr_t)file, false);
     forget_orphan(file);
+    forget_users(file);
 }
 
 static uint32_t as_final(uint32_t status)
@@ -87,10 +89,12 @@ static uint32_t our_create(void *layer, void *request, void *dir, void *name, ui
 {
     uint32_t status = their_create(layer, request, dir, name, rights, shared, how, options, attributes, oplock, lease, size, flags, acl,
                                    extended, file, outcome, extras, answers);
-    if (request && status == 0 && rights & GENERIC_READ_OR_WRITE)
-        note_linuxs(*file, outcome && *outcome == WAS_CREATED);
-    if (request && status == 0 && rights & GENERIC_WRITE && is_ready_for_breaks(extras) && *file != last_with_oplock)
-        note_cached_writes(*file);
+    if (request && status == 0 && rights & GENERIC_READ_OR_WRITE) {
+        note_linuxs(*file, sent_name(), rights & GENERIC_WRITE, outcome && *outcome == WAS_CREATED);
+        note_first_user(*file, process_of(request));
+        if (rights & GENERIC_WRITE && is_ready_for_breaks(extras) && *file != last_with_oplock)
+            note_cached_writes(*file);
+    }
     if (!request || !is_opening_in_chain())
         return status;
     if (status == 0 && options & DELETES_AT_CLOSE)

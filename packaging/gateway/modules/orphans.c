@@ -2,13 +2,14 @@
 // the name, and gives them to programs that open it. Those would read the old version, and write into nothing. So while the name
 // has another file, such a handle counts as closed:
 //
-// - For queries. That fails the name's lookup, and so its open.
+// - For queries. That fails the name's lookup, and so its open. It goes for all handles of that file, since the client takes any.
 // - For reads and changes too, if the client itself took the name, since it can trust its cache and leave the lookup out. But of two
-//   handles with one name it finds only the newer. So the old one works until the handle that has made the new file is closed.
+//   files with one name it finds only the newer. So the old handle works until the one that has made the new file is closed.
 //
 // While the name has no file, a query says so, unless the client itself has deleted it.
 //
-// A handle can always be unlocked and closed. Its name is the one that the client knows: Samba's own follows others' renames too.
+// A handle can always be unlocked and closed. Its name is the one that the client has sent: Samba's own has its links resolved, and
+// follows other clients' renames too.
 
 #include "orphans.h"
 
@@ -30,10 +31,13 @@ struct handle {
     const void *file;
     // Unlike that address, this is never used again.
     uint64_t number;
-    char *name;
-    // Whether that led anywhere at the open. A stream's does not, nor one that Samba translates.
+    struct stat identity;
+    bool can_write;
+    // The client's name for it, and Samba's when it got that.
+    char *name, *sambas_name;
+    // Whether the first led anywhere then. A stream's does not, nor one that Samba translates.
     bool had_name;
-    // Whether Samba still had that name for it when the request began.
+    // Whether the second was still Samba's when the request began.
     bool was_agreed;
     // Whether the client has asked to delete or replace the file.
     bool is_orphan;
@@ -45,28 +49,32 @@ struct handle {
 // Only the thread that serves requests uses this tree.
 static void *handles;
 
-static int compare_handles(const void *one, const void *other)
-{
-    return compare_keys(((const struct handle *)one)->file, ((const struct handle *)other)->file);
-}
-
 static struct handle *find_handle(const void *file)
 {
-    struct handle **found = tfind(&(struct handle){.file = file}, &handles, compare_handles);
-    return found ? *found : NULL;
-}
-
-static void take_sambas_name(struct handle *handle)
-{
-    free(handle->name);
-    if (!(handle->name = strdup(name_of(handle->file))))
-        abort();
+    return find_record(&handles, file);
 }
 
 // twalk_r comes to most nodes three times. This gives each handle once, and NULL otherwise.
 static struct handle *visited(const void *node, VISIT visit)
 {
     return visit == postorder || visit == leaf ? *(struct handle *const *)node : NULL;
+}
+
+static void replace_text(char **text, const char *newer)
+{
+    free(*text);
+    if (!(*text = strdup(newer)))
+        abort();
+}
+
+// The name that was `sent` may be spelled in another case than the file's own.
+static void take_name(struct handle *handle, const char *sent)
+{
+    struct stat named;
+    bool is_usable = sent && stat(sent, &named) == 0;
+    replace_text(&handle->sambas_name, name_of(handle->file));
+    replace_text(&handle->name, is_usable ? sent : handle->sambas_name);
+    handle->had_name = is_usable || stat(handle->name, &named) == 0;
 }
 
 static void cover_orphan(const void *node, VISIT visit, void *newer)
@@ -78,22 +86,18 @@ static void cover_orphan(const void *node, VISIT visit, void *newer)
     }
 }
 
-void note_linuxs(const void *file, bool is_new)
+void note_linuxs(const void *file, const char *sent, bool can_write, bool is_new)
 {
     static uint64_t count;
-    struct stat named;
     forget_orphan(file);
-    struct handle *handle = calloc(1, sizeof *handle);
-    if (!handle)
-        abort();
-    handle->file = file;
+    struct handle *handle = add_record(&handles, file, sizeof *handle);
     handle->number = ++count;
-    take_sambas_name(handle);
-    handle->had_name = stat(handle->name, &named) == 0;
+    handle->can_write = can_write;
+    if (fstat(descriptor_of(file), &handle->identity) != 0)
+        handle->identity.st_ino = 0;
+    take_name(handle, sent);
     if (is_new)
         twalk_r(handles, cover_orphan, handle);
-    if (!tsearch(handle, &handles, compare_handles))
-        abort();
 }
 
 void note_orphan(const void *file)
@@ -107,26 +111,48 @@ void forget_orphan(const void *file)
 {
     struct handle *handle = find_handle(file);
     if (handle) {
-        tdelete(handle, &handles, compare_handles);
         free(handle->name);
-        free(handle);
+        free(handle->sambas_name);
+        remove_record(&handles, file);
     }
 }
 
 static enum standing look_up(const struct handle *handle)
 {
     struct stat named, own;
-    if (stat(handle->name, &named) != 0)
-        return errno == ENOENT || errno == ENOTDIR ? ABSENT : TAKEN;
-    return fstat(descriptor_of(handle->file), &own) == 0 && is_same(&own, &named) ? AS_KNOWN : TAKEN;
+    if (stat(handle->name, &named) == 0)
+        return fstat(descriptor_of(handle->file), &own) == 0 && is_same(&own, &named) ? AS_KNOWN : TAKEN;
+    if (errno != ENOENT && errno != ENOTDIR)
+        return TAKEN;
+    // Programs delete their scratch files as soon as they have opened them.
+    return handle->is_orphan || !handle->had_name ? AS_KNOWN : ABSENT;
+}
+
+// What has become of the names under which the client has one file open.
+struct survey {
+    const struct handle *asked;
+    bool has[TAKEN + 1], can_write;
+};
+
+static void survey_name(const void *node, VISIT visit, void *sum)
+{
+    struct handle *handle = visited(node, visit);
+    struct survey *survey = sum;
+    if (handle && (handle == survey->asked || (handle->identity.st_ino && is_same(&handle->identity, &survey->asked->identity)))) {
+        survey->has[look_up(handle)] = true;
+        survey->can_write |= handle->can_write;
+    }
 }
 
 enum standing standing_of(const void *file)
 {
-    struct handle *handle = find_handle(file);
-    enum standing name = handle ? look_up(handle) : AS_KNOWN;
-    // Programs delete their scratch files as soon as they have opened them.
-    return name == ABSENT && (handle->is_orphan || !handle->had_name) ? AS_KNOWN : name;
+    struct survey survey = {.asked = find_handle(file)};
+    if (survey.asked)
+        twalk_r(handles, survey_name, &survey);
+    // If one name is gone and another is not, either answer may be wrong. To seem to be there does harm only if it can take a write.
+    if (survey.has[ABSENT] && survey.has[AS_KNOWN])
+        return survey.has[TAKEN] || survey.can_write ? TAKEN : AS_KNOWN;
+    return survey.has[TAKEN] ? TAKEN : survey.has[ABSENT] ? ABSENT : AS_KNOWN;
 }
 
 static bool is_covered(const struct handle *handle)
@@ -141,20 +167,34 @@ bool may_access(const void *file)
     return !handle || !handle->is_orphan || is_covered(handle) || look_up(handle) != TAKEN;
 }
 
-static void follow_rename(const void *node, VISIT visit, void *is_after)
+static bool is_agreed(const struct handle *handle)
 {
-    struct handle *handle = visited(node, visit);
-    if (!handle)
-        return;
-    bool is_agreed = strcmp(handle->name, name_of(handle->file)) == 0;
-    if (*(bool *)is_after && handle->was_agreed && !is_agreed)
-        take_sambas_name(handle);
-    handle->was_agreed = is_agreed;
+    return strcmp(handle->sambas_name, name_of(handle->file)) == 0;
 }
 
-void follow_renames(bool is_after)
+static void note_agreement(const void *node, VISIT visit, void *unused)
 {
-    twalk_r(handles, follow_rename, &is_after);
+    (void)unused;
+    struct handle *handle = visited(node, visit);
+    if (handle)
+        handle->was_agreed = is_agreed(handle);
+}
+
+static void follow_rename(const void *node, VISIT visit, void *sent)
+{
+    struct handle *handle = visited(node, visit);
+    if (handle && handle->was_agreed && !is_agreed(handle))
+        take_name(handle, sent);
+}
+
+void note_names(void)
+{
+    twalk_r(handles, note_agreement, NULL);
+}
+
+void follow_renames(const char *sent)
+{
+    twalk_r(handles, follow_rename, (void *)sent);
 }
 
 bool prepare_orphans(void)

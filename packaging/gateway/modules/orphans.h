@@ -6,8 +6,8 @@
 // Finds the functions of Samba's that this needs.
 bool prepare_orphans(void);
 
-// The handle is one that Linux's client has opened for a program. `is_new` says that this has made the file.
-void note_linuxs(const void *file, bool is_new);
+// The handle is one that Linux's client has opened for a program, by the name that it has `sent`. `is_new` says that this has made the file.
+void note_linuxs(const void *file, const char *sent, bool can_write, bool is_new);
 
 // What a query through the handle may say of its name. One that cannot be looked up counts as taken by another file.
 enum standing { AS_KNOWN, ABSENT, TAKEN };
@@ -16,8 +16,9 @@ enum standing standing_of(const void *file);
 // Whether the handle may be used to read or change its file.
 bool may_access(const void *file);
 
-// For before a request that may be a rename, and after it.
-void follow_renames(bool is_after);
+// For before a request that may be a rename, and after it. The new name that it has `sent` is NULL if it was none.
+void note_names(void);
+void follow_renames(const char *sent);
 
 // The client that has this handle has asked to delete or replace its file.
 void note_orphan(const void *file);

@@ -9,26 +9,31 @@
 #include <errno.h>
 #include <stdint.h>
 #include <stdlib.h>
-#include <string.h>
 #include <sys/file.h>
 
 #include "flocks.h"
 #include "flushes.h"
+#include "orphans.h"
 #include "rebind.h"
 
 #define FOR_READING 0
-#define OWNER_BYTES 40
 
-// Samba's record of a lock. That of an owner begins in the same way.
+// Samba's records of who has a lock, and of the lock.
+struct owner {
+    uint64_t handle, rest[4];
+};
+
 struct record {
-    uint64_t handle, rest[8];
+    struct owner owner;
+    uint64_t start, bytes, rest[2];
 };
 
 struct request {
     void *file;
     uint64_t start, bytes;
     int kind;
-    const struct record *owner, *held;
+    const struct owner *owner;
+    const struct record *held;
     int held_count;
 };
 
@@ -36,9 +41,18 @@ static bool (*their_lock)(void *file, uint64_t start, uint64_t bytes, int kind, 
 static bool (*their_unlock)(void *file, uint64_t start, uint64_t bytes, int kind, const void *owner, const void *held, int count);
 static int (*descriptor_of)(const void *file);
 
-static bool is_for_whole_file(const struct request *request)
+static bool is_whole_file(uint64_t start, uint64_t bytes)
 {
-    return request->start == 0 && request->bytes >= INT64_MAX;
+    return start == 0 && bytes >= INT64_MAX;
+}
+
+// Programs that share a handle can each have a read lock of all bytes.
+static bool holds_whole_file(const struct request *request)
+{
+    for (int i = 0; i < request->held_count; i++)
+        if (is_whole_file(request->held[i].start, request->held[i].bytes))
+            return true;
+    return false;
 }
 
 // Leaves only the locks of the request's own handle, in a copy that the caller must free.
@@ -49,7 +63,7 @@ static struct record *narrow(struct request *request)
     if (!own)
         abort();
     for (int i = 0; i < request->held_count; i++)
-        if (request->held[i].handle == request->owner->handle)
+        if (request->held[i].owner.handle == request->owner->handle)
             own[count++] = request->held[i];
     request->held = own;
     request->held_count = count;
@@ -70,7 +84,7 @@ static bool our_lock(void *file, uint64_t start, uint64_t bytes, int kind, const
     struct request request = {file, start, bytes, kind, owner, held, count};
     struct record *own = narrow(&request);
     int mode = kind == FOR_READING ? LOCK_SH : LOCK_EX;
-    bool is_taken = is_for_whole_file(&request) ? lock_whole_file(descriptor_of(file), mode, lock_range, &request) : lock_range(&request);
+    bool is_taken = is_whole_file(start, bytes) ? lock_whole_file(descriptor_of(file), mode, lock_range, &request) : lock_range(&request);
     if (!is_taken)
         *error = errno;
     free(own);
@@ -80,7 +94,8 @@ static bool our_lock(void *file, uint64_t start, uint64_t bytes, int kind, const
 // An unlock that can outlast its request.
 struct unlock {
     struct request request;
-    struct record *own, owner;
+    struct owner owner;
+    struct record *own;
 };
 
 static void unlock_range(void *unlock)
@@ -88,7 +103,7 @@ static void unlock_range(void *unlock)
     struct unlock *it = unlock;
     struct request *request = &it->request;
     their_unlock(request->file, request->start, request->bytes, request->kind, &it->owner, it->own, request->held_count);
-    if (is_for_whole_file(request))
+    if (!holds_whole_file(request))
         end_flock(descriptor_of(request->file));
     free(it->own);
     free(it);
@@ -102,8 +117,9 @@ static bool our_unlock(void *file, uint64_t start, uint64_t bytes, int kind, con
         abort();
     unlock->request = (struct request){file, start, bytes, kind, owner, held, count};
     unlock->own = narrow(&unlock->request);
-    memcpy(&unlock->owner, owner, OWNER_BYTES);
-    after_flush(file, kind != FOR_READING, unlock_range, unlock);
+    unlock->owner = *unlock->request.owner;
+    // A write that would be refused is not worth a break.
+    after_flush(file, kind != FOR_READING && may_access(file), unlock_range, unlock);
     return true;
 }
 

@@ -1,24 +1,66 @@
 #include "requests.h"
 
-#include <stdint.h>
+#include <dirent.h>
+#include <dlfcn.h>
+#include <errno.h>
+#include <string.h>
 
+#include "flocks.h"
 #include "flushes.h"
+#include "marks.h"
 #include "orphans.h"
 #include "rebind.h"
+#include "sharers.h"
 
+#define STATUS_ACCESS_DENIED 0xC0000022
 #define STATUS_NOT_FOUND 0xC0000034
+#define STATUS_IO_DEVICE_ERROR 0xC0000185
 
 typedef uint32_t serve(void *request);
 
-static serve *their_query, *their_change, *their_read, *their_write, *their_answer;
+static serve *their_query, *their_change, *their_read, *their_write, *their_answer, *their_lock, *their_listing;
 static void *(*their_find)(void *request, uint64_t, uint64_t);
-static uint32_t (*their_reply)(void *request, uint32_t status, struct bytes, void *, const char *);
+static uint32_t (*their_reply)(void *request, uint32_t status, struct bytes, struct bytes *, const char *);
+static uint32_t (*their_walk)(void *, void *, const char *name, uint32_t, uint64_t, void *, void *);
+static uint32_t (*their_unlock)(void *details, void *file, uint16_t count, void *ranges);
+// Samba 4.17 has no second argument.
+static void *(*details_of)(void *request, void *file);
+static int (*descriptor_of)(const void *file);
 
 // The request that is under way.
 static __thread struct use {
-    enum purpose { OTHER, QUERY, ACCESS, ANSWER } purpose;
+    void *request;
+    enum purpose { OTHER, QUERY, ACCESS, ANSWER, LISTING } purpose;
     bool is_for_absent_name;
 } current;
+
+static __thread char *first_path;
+
+// The requests without a reply yet that are for a lock, and those that have failed to read a directory.
+static struct marks locking = NO_MARKS, cut_short = NO_MARKS;
+
+const char *sent_name(void)
+{
+    return first_path;
+}
+
+void forget_sent_name(void)
+{
+    free(first_path);
+    first_path = NULL;
+}
+
+static uint32_t our_walk(void *memory, void *share, const char *name, uint32_t flags, uint64_t time, void *dir, void *found)
+{
+    if (!first_path && !(first_path = strdup(name)))
+        abort();
+    return their_walk(memory, share, name, flags, time, dir, found);
+}
+
+uint16_t process_of(const void *details)
+{
+    return details ? ((const uint16_t *)details)[2] : 0;
+}
 
 // Samba refuses a request whose handle is not found.
 static void *our_find(void *request, uint64_t lasting, uint64_t passing)
@@ -28,20 +70,63 @@ static void *our_find(void *request, uint64_t lasting, uint64_t passing)
         note_flush(file);
     if (current.purpose == ACCESS)
         return may_access(file) ? file : NULL;
-    enum standing name = current.purpose == QUERY ? standing_of(file) : AS_KNOWN;
+    if (current.purpose != QUERY || !file)
+        return file;
+    enum standing name = standing_of(file);
     current.is_for_absent_name = name == ABSENT;
-    return name == AS_KNOWN ? file : NULL;
+    if (name != AS_KNOWN)
+        return NULL;
+    note_user(file, process_of(details_of(request, file)));
+    return file;
 }
 
-static uint32_t our_reply(void *request, uint32_t status, struct bytes body, void *rest, const char *place)
+static uint32_t our_unlock(void *details, void *file, uint16_t count, void *ranges)
 {
+    set_mark(&locking, (uintptr_t)current.request, false);
+    if (has_exclusive_flock(descriptor_of(file)) && is_strangers_unlock(file, process_of(details)))
+        return STATUS_ACCESS_DENIED;
+    return their_unlock(details, file, count, ranges);
+}
+
+// Samba takes an error for the directory's end.
+static struct dirent *our_readdir(DIR *dir)
+{
+    int before = errno;
+    errno = 0;
+    struct dirent *entry = readdir(dir);
+    if (!entry && errno && current.purpose == LISTING)
+        set_mark(&cut_short, (uintptr_t)current.request, true);
+    errno = errno ? errno : before;
+    return entry;
+}
+
+static bool take_mark(struct marks *marks, const void *request)
+{
+    bool was_marked = is_marked(marks, (uintptr_t)request);
+    set_mark(marks, (uintptr_t)request, false);
+    return was_marked;
+}
+
+static uint32_t our_reply(void *request, uint32_t status, struct bytes body, struct bytes *rest, const char *place)
+{
+    // A request that has found its handle once is given that again.
+    void *locked = take_mark(&locking, request) && status == 0 ? their_find(request, 0, 0) : NULL;
+    if (locked)
+        note_holder(locked, process_of(details_of(request, locked)));
+    if (take_mark(&cut_short, request)) {
+        // A listing's reply without its numbers and names has the form of an error's.
+        memset((char *)body.start + 2, 0, body.count - 2);
+        if (rest && rest->count)
+            rest->count = 1;
+        status = STATUS_IO_DEVICE_ERROR;
+    }
     return their_reply(request, current.is_for_absent_name ? STATUS_NOT_FOUND : status, body, rest, place);
 }
 
 static uint32_t use(enum purpose purpose, serve *theirs, void *request)
 {
     struct use outer = current;
-    current = (struct use){.purpose = purpose};
+    current = (struct use){.request = request, .purpose = purpose};
     uint32_t status = theirs(request);
     current = outer;
     return status;
@@ -54,9 +139,10 @@ static uint32_t our_query(void *request)
 
 static uint32_t our_change(void *request)
 {
-    follow_renames(false);
+    forget_sent_name();
+    note_names();
     uint32_t status = use(ACCESS, their_change, request);
-    follow_renames(true);
+    follow_renames(sent_name());
     return status;
 }
 
@@ -75,6 +161,17 @@ static uint32_t our_answer(void *request)
     return use(ANSWER, their_answer, request);
 }
 
+static uint32_t our_lock(void *request)
+{
+    set_mark(&locking, (uintptr_t)request, true);
+    return use(OTHER, their_lock, request);
+}
+
+static uint32_t our_listing(void *request)
+{
+    return use(LISTING, their_listing, request);
+}
+
 bool watch_requests_of(const void *member)
 {
     static const struct rebinding calls[] = {
@@ -85,6 +182,13 @@ bool watch_requests_of(const void *member)
         {"smbd_smb2_request_process_read", our_read, &their_read},
         {"smbd_smb2_request_process_write", our_write, &their_write},
         {"smbd_smb2_request_process_break", our_answer, &their_answer},
+        {"smbd_smb2_request_process_lock", our_lock, &their_lock},
+        {"smbd_smb2_request_process_query_directory", our_listing, &their_listing},
+        {"filename_convert_dirfsp", our_walk, &their_walk},
+        {"smbd_do_unlocking", our_unlock, &their_unlock},
+        {"readdir", our_readdir, NULL},
     };
-    return prepare_orphans() && rebind(member, calls, sizeof calls / sizeof *calls);
+    details_of = dlsym(RTLD_DEFAULT, "smbd_smb2_fake_smb_request");
+    descriptor_of = dlsym(RTLD_DEFAULT, "fsp_get_pathref_fd");
+    return details_of && descriptor_of && prepare_orphans() && rebind(member, calls, sizeof calls / sizeof *calls);
 }

@@ -3,6 +3,7 @@
 
 #include <stdbool.h>
 #include <stddef.h>
+#include <stdint.h>
 
 // As Samba passes the parts of a message.
 struct bytes {
@@ -12,3 +13,12 @@ struct bytes {
 
 // Takes over those calls of the library in which the address `member` lies.
 bool watch_requests_of(const void *member);
+
+// The path in the open or rename that is under way, as the client has sent it, or NULL.
+const char *sent_name(void);
+
+// For the start of each.
+void forget_sent_name(void);
+
+// The client's process, from the record of a request that Samba passes to its file system.
+uint16_t process_of(const void *details);

@@ -225,6 +225,7 @@ static uint32_t our_open(void *request)
 {
     void *outer = opening;
     opening = request;
+    forget_sent_name();
     uint32_t status = their_open(request);
     opening = outer;
     return status;
