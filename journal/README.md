@@ -215,6 +215,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [Upgrades and the operator's tools at `0ffce882`](checks/upgrades-and-tools-at-0ffce882.md)
 - [Upgrades and the operator's tools at `2d18e68b`](checks/upgrades-and-tools-at-2d18e68b.md)
 - [Linux's own clients, and real programs, at `2d18e68b`](checks/clients-and-programs-at-2d18e68b.md)
+- [Linux's own clients, and real programs, at `23b594c7`](checks/clients-and-programs-at-23b594c7.md)
 - [A tester on the fixes at `03adc536`](checks/a-tester-on-the-fixes-at-03adc536.md)
 - [The fixes of the watchdog and of the gateways, after `2d18e68b`](checks/a-tester-on-the-watchdog-and-the-gateways.md)
 - [A tester on old SMB handles, at `1492e634`](checks/a-tester-on-old-smb-handles.md)
