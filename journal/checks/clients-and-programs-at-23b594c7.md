@@ -1,12 +1,12 @@
 # Linux's own clients, and real programs, at `23b594c7`
 
-A tester (a model) tried the release build for 40 minutes, on two to four cores of a busy machine. The gateway ran Ganesha 5.9 and Samba 4.17, with the shipped configurations and modules.
+A tester (a model) tried the release build for 45 minutes, on two to four cores of a busy machine. The gateway ran Ganesha 5.9 and Samba 4.17, with the shipped configurations and modules.
 The workstations were emulated guests with Linux 6.12, mounted with the manual's options. The scripts are not in the repository.
 
 ## Finds
 
-All are at the gateways, and each passed with its trigger left out. None reports an error, and only 4 and 7 take a fault.
-Finds 1 to 4 also show with Linux 6.1. Finds 1, 2, 5 and 7 also show with Samba 4.22. Finds 3 and 4 also show when the server has a local disk.
+All are at the gateways, and each passed with its trigger left out. Only 8 reports an error, and only 4 and 7 take a fault.
+Finds 1 to 4 also show with Linux 6.1. Finds 1, 2, 5 and 7 also show with Samba 4.22. Finds 3, 4 and 8 also show when the server has a local disk.
 
 | | Promise | What happens | Likely cause |
 |---|---|---|---|
@@ -17,6 +17,7 @@ Finds 1 to 4 also show with Linux 6.1. Finds 1, 2, 5 and 7 also show with Samba 
 | 5 | O23 | Two programs on a workstation have read locks on all of a file over SMB. One unlocks, and a job gets an exclusive `flock`. | They share a handle, and `our_unlock` ends its `flock` at the first unlock. |
 | 6 | O23, C6 | A file's `mtime` lies ahead. A rewrite that keeps the size and that time is not seen over NFS. | Ganesha seems to take the later of `mtime` and `ctime` as the change attribute. |
 | 7 | D14, C14 | Over SMB, a directory with one damaged block is empty. A file with a damaged inode is left out, so `tar` ends with 0 without it. Jobs and NFS get `EIO`. | Not traced. Samba seems to take an error for the end, and to skip a name that it cannot `stat`. |
+| 8 | B1 | `latest` is a link to `v1`. Over SMB, `cp v1/f latest/f` does not see that they are one file. It empties that, and then says `EIO`. | Samba shows the link as a second name of the directory. The client then makes up its own inode numbers, for the whole mount. |
 
 [An earlier lead](a-tester-on-old-smb-handles.md#leads) is real too. While a program has a file open over SMB, and a job has deleted or moved it, a fresh open of that name writes into the old file.
 
@@ -42,4 +43,5 @@ The nodes' faults were kills of one, two or all, reloads, pauses and cuts from t
 - Once an SMB `rm` seemed to succeed and leave its file, and once a `rename`. Programs there had files open that a job had moved. Neither was repeated or traced.
 - Over SMB, another program's `LOCK_UN` ends an `flock`, as its `close` is known to. With `cache=none`, a refused `write` can return 0. SQLite says that its database is locked. Each was tried once.
 - Over NFS, a program that reads a file, and writes one page after a job has written another, leaves that page stale for later opens. It was tried once, and looks like find 3.
+- Once, with unfinished fixes of these finds, a save beside a viewer changed a backup that had been made through a link. Aimed trials did not repeat it.
 - Not tried: names that differ only in case, nodes with different clocks, a gateway's address that moves, full volumes, Windows and Macs.
