@@ -23,9 +23,45 @@ Now each handle keeps the name that it was opened by, and follows only its own c
 **Cost.** Until the old file is closed, the name gives `EBADF` on that workstation, and so does the viewer's `fstat`. That includes a short reader whose file a job replaces between its `open` and its `fstat`.
 After a save from that workstation, the viewer's reads fail as well. Each query through an open handle takes a `stat` and an `fstat` more.
 
-**What is left.** After a job's replace, a client that is mounted without `actimeo=0` can open the old version for as long as it trusts its cache, which is 1 s. After a job's delete, the name seems to exist there until the viewer closes it.
-A fresh open of that name for writing may then write into the old file, which has no test.
-**`(rm f; filter >f) <f` gets `EBADF` and leaves `f` empty,** so both versions are lost. They were before these fixes too, by another error. The fix stays, since the loss that it ends was silent.
 The testers' scripts pass with Samba 4.17 and 4.22.
 
-**Tests.** In `tests/workstations/open_files.rs`: `after_its_own_save_linuxs_smb_client_is_not_shown_the_old_version`, `after_a_jobs_save_linuxs_smb_client_is_not_shown_the_old_version`, `nor_after_another_clients_save_that_keeps_a_backup`. `a_program_reads_what_it_has_unlinked_…` is expected to fail.
+**Tests.** In `tests/workstations/open_files.rs`: `after_its_own_save_linuxs_smb_client_is_not_shown_the_old_version`, `after_a_jobs_save_linuxs_smb_client_is_not_shown_the_old_version`, `nor_after_another_clients_save_that_keeps_a_backup`.
+
+## More ways to the old handle
+
+[A third tester (a model)](../checks/clients-and-programs-at-23b594c7.md) showed these. Each lost a write in silence.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A job pointed `latest` from `v1` to `v2`, and `latest/f` stayed `v1/f`. | Samba's name for a handle has its links resolved. | A handle keeps the name that the client sent. | `nor_after_a_job_has_pointed_a_link_on_the_way_elsewhere` |
+| While `f.old` was open too, `f` gave its bytes. | The client finds a file by the name, and then takes any of its handles. | A query is judged by the names of all that file's handles. | `nor_through_a_handle_of_another_name` |
+| After a job's delete or move, an open of the name wrote into the old file. One with `O_CREAT` failed, and left an empty file. | Queries were answered while the name was free. | They say "not found", unless that client has deleted the file itself. An open with `O_CREAT` then makes a new file and a new handle. | `after_a_jobs_delete_linuxs_smb_client_hears_that_the_name_is_gone` |
+
+**Cost.** After a job's delete or move, also of a directory above, the viewer's `fstat` says `ENOENT`. Its reads and writes go on.
+While the viewer has the old version open, the backup's `fstat` says `EBADF` there too. Each open takes a `stat` and an `fstat` more, and each query a pass over the connection's handles.
+
+## `(rm f; filter >f) <f`
+
+The filter's read got `EBADF`, and both versions were lost. They were before these fixes too, by another error.
+
+**Fix.** The client's search by name ends at the newest handle. So while the handle that made the new file is open, no program can be given the old one, and that may be read.
+`tr`, `sed`, `awk`, `head`, `perl` and a loop in Python now work. The test is `a_program_reads_what_it_has_unlinked_over_smb_while_it_writes_the_next_version`.
+
+**`cat`, `sort`, `grep` and `tail` still lose both versions.** They begin with an `fstat`, which the client sends as a lookup of the name. It finds the new file, and says `ESTALE` by itself. None of these was built:
+
+| Lever | Why not |
+|---|---|
+| Give the old file an oplock, so that `fstat` is answered from the cache | `cifs_unlink` makes the next one ask anyway. |
+| Answer with the old file's number | The same request is each `stat` of the new file. |
+| Refuse to delete a file that the workstation has open | The shell goes on, and empties it. |
+
+## What is left
+
+- Those filters, and one that reads on after the new version has been closed. `a_program_reads_what_it_has_unlinked_over_smb_after_the_next_version_is_closed` is expected to fail.
+- After a job's replace, a client that is mounted without `actimeo=0` can open the old version for as long as it trusts its cache, which is 1 s.
+- After the workstation's own delete, the name seems to exist there until the viewer closes it. If the viewer has it open for reading and writing, a like open of the name writes into the deleted file.
+  To say "not found" would break the `fstat` of every scratch file. A name that a job has removed also seems to exist while that file is open for reading under another.
+- A short reader's `EBADF` beside a job's publish, in 2 to 7 of 300 reads at ten publishes a second. An `fstat` and a lookup are the same request.
+  To let the opener's own queries pass would show the old version to a program that opens the name again, with no error. So the error stays.
+
+**The smallest change** for all of these is in the client: send `fstat` through the file's own handle, and use no handle for a name whose file has changed.

@@ -14,7 +14,7 @@
 
 The `flock` comes first, without waiting, and is put back if the other lock fails. Samba's module acts above its `fcntl`, since Samba makes a write lock through a descriptor for reading a read lock.
 
-**Cost.** A workstation's `fcntl` lock of all bytes also meets jobs' `flock`, as the two cannot be told apart. Each such lock takes two of the node's. [Linux's SMB client can still drop one](linuxs-smb-client-unlocks-too-soon.md#at-anothers-close).
+**Cost.** A workstation's `fcntl` lock of all bytes also meets jobs' `flock`, as the two cannot be told apart. Each such lock takes two of the node's. [Linux's SMB client can still drop some](linuxs-smb-client-unlocks-too-soon.md#at-anothers-close).
 
 ## A read lock ended with another handle
 
@@ -25,3 +25,13 @@ The `flock` comes first, without waiting, and is put back if the other lock fail
 **Fix.** `smbd:force process locks` was tried first, and changed nothing in that trial. The module now shows Samba only the locks of the handle in question. That rests on the size of one record of Samba's, and on its first field.
 
 **Tests.** In `tests/workstations/open_files.rs`: `an_nfs_clients_flock_and_a_jobs_exclude_each_other` and the two after it.
+
+## Another program's unlock ended the `flock`
+
+**Found by** [a tester (a model)](../checks/clients-and-programs-at-23b594c7.md). Two programs had read locks of all bytes over SMB. One unlocked, and a job got an exclusive `flock`.
+
+**Cause.** They shared a handle, and the module ended its `flock` at the first unlock.
+
+**Fix.** It ends with the handle's last such lock. The module now also reads the range in Samba's record.
+
+**Test.** `an_smb_clients_read_lock_keeps_a_jobs_flock_out_until_its_last_holder_unlocks`.

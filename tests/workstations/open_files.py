@@ -17,7 +17,8 @@ from publishing import name, node, put, refusal, server, shown
 from single_requests import DELETES_AT_CLOSE, CachingSmb, SmbRequests, locking
 
 ACCESS_DENIED, NOT_FOUND, COLLISION = 0xC0000022, 0xC0000034, 0xC0000035
-ALL_ABOUT_IT, ITS_SIZE, READ_AS_WINDOWS = 18, 20, 0x120089
+ITS_NUMBER, ALL_ABOUT_IT, ITS_SIZE, READ_AS_WINDOWS = 6, 18, 20, 0x120089
+NO_MORE_FILES, IO_DEVICE_ERROR = 0x80000006, 0xC0000185
 GETATTR, CHANGE_NUMBER = 9, 1 << 3
 
 
@@ -134,6 +135,10 @@ def is_not_shown_where_a_link_led():
     os.rename(node / "next", node / "latest")
     assert refusal(client.query, opened, ALL_ABOUT_IT), "the name has the old file's attributes"
     assert refusal(client.query, moved, ALL_ABOUT_IT) == hex(NOT_FOUND)
+    # To the client, a delete by another path is a stranger's.
+    deleted = client.begin("latest/part", client.READ)[0]
+    assert client.unlink("v2/part") == 0
+    assert refusal(client.query, deleted, ALL_ABOUT_IT) == hex(NOT_FOUND)
     # Samba finds a name in any case, and the module does not.
     client.query(client.begin("LATEST/SCENE", client.READ)[0], ALL_ABOUT_IT)
 
@@ -152,6 +157,15 @@ def is_not_shown_it_by_another_name():
     client.query(backup, ALL_ABOUT_IT)
 
 
+def shows_a_directory_twice():
+    """Linux then makes up its own numbers, so `cp` takes one file for two."""
+    (node / "v1").mkdir()
+    (node / "latest").symlink_to("v1")
+    client = SmbRequests()
+    numbers = {client.query(client.begin(it, client.READ)[0], ITS_NUMBER) for it in ("v1", "latest")}
+    assert len(numbers) == 2, "both have one number"
+
+
 def filters_what_it_has_unlinked():
     """As `(rm scene; filter >scene) <scene` does. Linux finds only the newer of two handles by their name."""
     put(scene="old")
@@ -164,8 +178,7 @@ def filters_what_it_has_unlinked():
     assert shown() == {"scene": "OLD"}
     # By now a program may have got the old handle for the name.
     assert refusal(client.read, old)
-    print(os.stat(node/"scene"), os.listxattr(node/"scene"))
-    client.begin("scene", client.CHANGE)
+    client.begin("scene", client.READ)
     assert refusal(client.read, old)
 
 
@@ -302,6 +315,41 @@ def sees_a_change_under_a_time_ahead():
         # The kernel's clock may tick as seldom as that.
         time.sleep(0.02)
     assert len(numbers) == 2
+
+
+def writes_its_old_page():
+    """While a viewer has the file open, Linux gives a new writer the page that it has, and sends all of it."""
+    put(scene="old old")
+    client = Nfs(server)
+    page = client.read(client.open("scene"))
+    put(scene="job job")
+    refusal(client.write, client.open("scene", writes=True), 0, b"own" + page[3:])
+    assert shown()["scene"].endswith("job"), "the old bytes are back"
+
+
+def list_on(client, directory):
+    """Asks for names until Samba refuses. Returns that refusal."""
+    while not (end := refusal(client.list, directory)):
+        pass
+    return end
+
+
+def lists_damage():
+    client = SmbRequests()
+    end = list_on(client, client.begin("shot", client.READ)[0])
+    assert end == hex(IO_DEVICE_ERROR), f"the listing seems whole: {end}"
+    assert list_on(client, client.begin("", client.READ)[0]) == hex(NO_MORE_FILES)
+
+
+def lists_across_a_cut():
+    """Linux takes any failure after the first reply for the end."""
+    put(**{f"frame{number}": "" for number in range(200)})
+    client = SmbRequests()
+    directory = client.begin("", client.READ)[0]
+    client.list(directory)
+    client.line.close()
+    client.connect()
+    assert not refusal(client.list, directory), "the listing has ended early"
 
 
 def reads_unopened():

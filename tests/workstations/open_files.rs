@@ -1,6 +1,7 @@
 //! The files that clients of a gateway have open or locked. `open_files.py` has what the clients do.
 
 use super::gateways::{Gateway, rig, script_command};
+use crate::commands::scrub::flip;
 use crate::rejoining::rig::Rig;
 
 #[track_caller]
@@ -70,6 +71,13 @@ fn a_program_reads_what_it_has_unlinked_over_smb_after_the_next_version_is_close
 }
 
 #[test]
+fn a_linked_directory_does_not_make_linuxs_smb_client_give_up_file_numbers() {
+    allmend_env::known_bug("a-linked-directory-hides-that-two-files-are-one", "both have one number", || {
+        expect(Gateway::samba, "shows_a_directory_twice")
+    });
+}
+
+#[test]
 fn a_refused_rename_does_not_make_linuxs_smb_client_delete_the_target() {
     expect(Gateway::samba, "is_refused_a_rename");
 }
@@ -110,6 +118,13 @@ fn an_nfs_client_sees_a_change_of_a_file_whose_time_lies_ahead() {
 }
 
 #[test]
+fn an_nfs_clients_small_write_spares_what_a_job_has_written() {
+    allmend_env::known_bug("an-nfs-client-puts-old-bytes-back", "the old bytes are back", || {
+        expect(Gateway::ganesha, "writes_its_old_page")
+    });
+}
+
+#[test]
 fn each_nfs_read_is_answered_while_the_server_tries_to_close_its_file() {
     let rig = rig();
     std::fs::write(rig.dir().join("slow_reaper.c"), include_str!("slow_reaper.c")).unwrap();
@@ -145,5 +160,38 @@ fn an_smb_clients_flock_outlasts_the_close_of_a_program_that_has_looked_the_file
 fn an_smb_clients_flock_outlasts_another_programs_close() {
     allmend_env::known_bug("linuxs-smb-client-unlocks-too-soon", "a job has the lock too", || {
         expect(Gateway::samba, "loses_its_flock")
+    });
+}
+
+/// Lists a directory over SMB, after damage to the block that follows `label` in what `inspect` says of `path`.
+fn list_with_damage(path: &str, label: &str) {
+    let rig = rig();
+    rig.shell("mkdir 1/shot; cd 1/shot; seq -f a-long-name-of-a-frame-%g 300 | xargs touch frame");
+    // They write their blocks home, and forget them.
+    (0..3).for_each(|node| rig.node(node).leave());
+    let report = rig.must(["inspect", &rig.url().to_string(), "inode", path]);
+    let (_, rest) = report.split_once(label).expect(&report);
+    flip(&rig, rest.split(|it: char| !it.is_ascii_digit()).next().unwrap().parse().unwrap());
+    (0..2).for_each(|node| drop(rig.mount(node)));
+    let gateway = Gateway::samba(&rig, 0);
+    rig.run_command(script_command(&rig, &gateway, "open_files.py", "lists_damage")).expect_success();
+}
+
+#[test]
+fn an_smb_listing_of_a_damaged_directory_fails() {
+    list_with_damage("/shot", "tree node ");
+}
+
+#[test]
+fn an_smb_listing_does_not_leave_a_damaged_file_out_in_silence() {
+    allmend_env::known_bug("an-smb-listing-ended-early", "the listing seems whole", || {
+        list_with_damage("/shot/frame", "inode ")
+    });
+}
+
+#[test]
+fn an_smb_listing_goes_on_after_a_cut() {
+    allmend_env::known_bug("an-smb-listing-ended-early", "the listing has ended early", || {
+        expect(Gateway::samba, "lists_across_a_cut")
     });
 }

@@ -46,12 +46,16 @@ class SmbRequests(SmbLock):
 
     def entry(self, directory, name):
         """What a listing says of one name."""
-        file, name = self.begin(directory, self.READ)[0], name.encode("utf-16le")
-        reply = self.call(
-            self.QUERY_DIRECTORY, struct.pack("<HBB4x16sHHI", 33, 1, 0, file, 96, len(name), 4096) + name
-        )
+        file = self.begin(directory, self.READ)[0]
+        found = self.list(file, name)
         self.close(file)
-        return reply[8:]
+        return found
+
+    def list(self, file, pattern="*"):
+        """The next reply of a listing."""
+        pattern = pattern.encode("utf-16le")
+        request = struct.pack("<HBB4x16sHHI", 33, 1, 0, file, 96, len(pattern), 4096) + pattern
+        return self.call(self.QUERY_DIRECTORY, request)[8:]
 
     def set(self, file, kind, value):
         self.call(self.SET_INFO, setting(file, kind, value))

@@ -72,7 +72,7 @@ uint32_t status_of_rename(const void *file, uint32_t status)
 static void orphan_from(void *file)
 {
     for (; file; file = next_open(file, true))
-        note_orphan(file);
+        note_orphan(file, sent_name());
 }
 
 // Linux's client asks for the file's number in each open. It asks for a lasting handle unless its oplocks are turned off.

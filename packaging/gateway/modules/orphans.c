@@ -39,7 +39,7 @@ struct handle {
     bool had_name;
     // Whether the second was still Samba's when the request began.
     bool was_agreed;
-    // Whether the client has asked to delete or replace the file.
+    // Whether the client has asked to delete or replace the file, by that name.
     bool is_orphan;
     // The first handle by which it has since made a file of that name.
     const void *cover;
@@ -100,10 +100,10 @@ void note_linuxs(const void *file, const char *sent, bool can_write, bool is_new
         twalk_r(handles, cover_orphan, handle);
 }
 
-void note_orphan(const void *file)
+void note_orphan(const void *file, const char *sent)
 {
     struct handle *handle = find_handle(file);
-    if (handle)
+    if (handle && (!sent || strcasecmp(handle->name, sent) == 0))
         handle->is_orphan = true;
 }
 

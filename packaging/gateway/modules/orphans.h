@@ -20,8 +20,8 @@ bool may_access(const void *file);
 void note_names(void);
 void follow_renames(const char *sent);
 
-// The client that has this handle has asked to delete or replace its file.
-void note_orphan(const void *file);
+// The client that has this handle has asked to delete or replace its file, by the name that it has `sent`.
+void note_orphan(const void *file, const char *sent);
 
 // For the end of a close.
 void forget_orphan(const void *file);
