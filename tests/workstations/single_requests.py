@@ -22,7 +22,9 @@ class SmbRequests(SmbLock):
     def opening(self, path, rights, shared=7, options=0, extras=b"", how=OPEN):
         path = path.replace("/", "\\").encode("utf-16le")
         places = 120, len(path), 120 + len(padded(path)) if extras else 0, len(extras)
-        return struct.pack("<H22xI4xIIIHHII", 57, rights, shared, how, options, *places) + padded(path) + extras
+        return (
+            struct.pack("<H22xI4xIIIHHII", 57, rights, shared, how, options, *places) + padded(path) + extras
+        )
 
     def begin(self, path, rights=READ | DELETE, **details):
         """Opens a file. Returns its handle, and the time of writing in the reply."""
