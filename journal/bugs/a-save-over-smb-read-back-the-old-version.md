@@ -38,7 +38,11 @@ The testers' scripts pass with Samba 4.17 and 4.22.
 | After a job's delete or move, an open of the name wrote into the old file. One with `O_CREAT` failed, and left an empty file. | Queries were answered while the name was free. | They say "not found", unless that client has deleted the file itself. An open with `O_CREAT` then makes a new file and a new handle. | `after_a_jobs_delete_linuxs_smb_client_hears_that_the_name_is_gone` |
 
 **Cost.** After a job's delete or move, also of a directory above, the viewer's `fstat` says `ENOENT`. Its reads and writes go on.
-While the viewer has the old version open, the backup's `fstat` says `EBADF` there too. Each open takes a `stat` and an `fstat` more, and each query a pass over the connection's handles.
+While the viewer has a replaced file open, an `fstat` of that file says `EBADF` there under its other names too, such as the backup's. An open of those for writing says `EBUSY`.
+Each open takes up to two `stat` and an `fstat` more, and each query a pass over the connection's handles.
+
+**The first version brought a new loss,** which a fourth tester (a model) found. It also failed queries if one of a file's names was only gone. So after a job's `mv f g`, `cp new g` emptied `g`, and then failed at its `fstat`.
+Now those queries pass. Where they must fail, the open is refused before it empties anything. The test is `an_smb_save_under_a_files_other_name_is_not_failed_half_way`.
 
 ## `(rm f; filter >f) <f`
 
@@ -60,7 +64,7 @@ The filter's read got `EBADF`, and both versions were lost. They were before the
 - Those filters, and one that reads on after the new version has been closed. `a_program_reads_what_it_has_unlinked_over_smb_after_the_next_version_is_closed` is expected to fail.
 - After a job's replace, a client that is mounted without `actimeo=0` can open the old version for as long as it trusts its cache, which is 1 s.
 - After the workstation's own delete, the name seems to exist there until the viewer closes it. If the viewer has it open for reading and writing, a like open of the name writes into the deleted file.
-  To say "not found" would break the `fstat` of every scratch file. A name that a job has removed also seems to exist while that file is open for reading under another.
+  To say "not found" would break the `fstat` of every scratch file. A name that a job has removed also seems to exist while that file is open under another, and can then take a write.
 - A short reader's `EBADF` beside a job's publish, in 2 to 7 of 300 reads at ten publishes a second. An `fstat` and a lookup are the same request.
   To let the opener's own queries pass would show the old version to a program that opens the name again, with no error. So the error stays.
 

@@ -157,6 +157,24 @@ def is_not_shown_it_by_another_name():
     client.query(backup, ALL_ABOUT_IT)
 
 
+def saves_under_another_name():
+    """As `cp` does, which opens and empties the file, and gives up if its query then fails."""
+    client = SmbRequests()
+    put(scene="old")
+    viewed = client.begin("scene", client.READ)[0]
+    os.rename(node / "scene", node / "moved")
+    saved = client.begin("moved", client.CHANGE, how=client.EMPTY)[0]
+    for file in (viewed, saved):
+        client.query(file, ALL_ABOUT_IT)
+    client.write(saved, b"own")
+    client.close(saved)
+    put(scene="new")
+    save = partial(client.begin, "moved", client.CHANGE, how=client.EMPTY)
+    assert refusal(save) and shown() == {"moved": "own", "scene": "new"}
+    client.close(viewed)
+    save()
+
+
 def shows_a_directory_twice():
     """Linux then makes up its own numbers, so `cp` takes one file for two."""
     (node / "v1").mkdir()

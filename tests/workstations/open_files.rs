@@ -52,6 +52,11 @@ fn nor_through_a_handle_of_another_name() {
 }
 
 #[test]
+fn an_smb_save_under_a_files_other_name_is_not_failed_half_way() {
+    expect(Gateway::samba, "saves_under_another_name");
+}
+
+#[test]
 fn after_a_jobs_delete_linuxs_smb_client_hears_that_the_name_is_gone() {
     expect(Gateway::samba, "is_not_shown_what_a_job_has_removed");
 }

@@ -14,7 +14,7 @@ class SmbRequests(SmbLock):
     FLUSH, READ_BYTES, QUERY_DIRECTORY, QUERY_INFO, SET_INFO = 7, 8, 14, 16, 17
     READ, CHANGE, DELETE = 0x80000000, 0xC0000000, 0x10000
     SHARED, EXCLUSIVE, UNLOCKED = 0x11, 0x12, 0x4
-    OPEN, MAKE = 1, 2
+    OPEN, MAKE, EMPTY = 1, 2, 5
 
     def __init__(self):
         self.connect()

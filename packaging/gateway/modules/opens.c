@@ -27,6 +27,7 @@
 #define WAS_CREATED 2
 
 #define STATUS_ACCESS_DENIED 0xC0000022
+#define STATUS_SHARING_VIOLATION 0xC0000043
 #define STATUS_FILE_INVALID 0xC0000098
 #define STATUS_WRITE_PROTECTED 0xC00000A2
 
@@ -87,10 +88,13 @@ static uint32_t our_create(void *layer, void *request, void *dir, void *name, ui
                            uint32_t attributes, uint32_t oplock, void *lease, uint64_t size, uint32_t flags, void *acl, void *extended,
                            void **file, int *outcome, void *extras, void *answers)
 {
+    // A program would empty the file, and give up at its fstat.
+    if (request && rights & GENERIC_WRITE && would_fail_queries(sent_name()))
+        return STATUS_SHARING_VIOLATION;
     uint32_t status = their_create(layer, request, dir, name, rights, shared, how, options, attributes, oplock, lease, size, flags, acl,
                                    extended, file, outcome, extras, answers);
     if (request && status == 0 && rights & GENERIC_READ_OR_WRITE) {
-        note_linuxs(*file, sent_name(), rights & GENERIC_WRITE, outcome && *outcome == WAS_CREATED);
+        note_linuxs(*file, sent_name(), outcome && *outcome == WAS_CREATED);
         note_first_user(*file, process_of(request));
         if (rights & GENERIC_WRITE && is_ready_for_breaks(extras) && *file != last_with_oplock)
             note_cached_writes(*file);

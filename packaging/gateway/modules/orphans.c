@@ -32,7 +32,6 @@ struct handle {
     // Unlike that address, this is never used again.
     uint64_t number;
     struct stat identity;
-    bool can_write;
     // The client's name for it, and Samba's when it got that.
     char *name, *sambas_name;
     // Whether the first led anywhere then. A stream's does not, nor one that Samba translates.
@@ -86,13 +85,12 @@ static void cover_orphan(const void *node, VISIT visit, void *newer)
     }
 }
 
-void note_linuxs(const void *file, const char *sent, bool can_write, bool is_new)
+void note_linuxs(const void *file, const char *sent, bool is_new)
 {
     static uint64_t count;
     forget_orphan(file);
     struct handle *handle = add_record(&handles, file, sizeof *handle);
     handle->number = ++count;
-    handle->can_write = can_write;
     if (fstat(descriptor_of(file), &handle->identity) != 0)
         handle->identity.st_ino = 0;
     take_name(handle, sent);
@@ -130,29 +128,37 @@ static enum standing look_up(const struct handle *handle)
 
 // What has become of the names under which the client has one file open.
 struct survey {
-    const struct handle *asked;
-    bool has[TAKEN + 1], can_write;
+    const struct stat *identity;
+    bool has[TAKEN + 1];
 };
 
 static void survey_name(const void *node, VISIT visit, void *sum)
 {
     struct handle *handle = visited(node, visit);
     struct survey *survey = sum;
-    if (handle && (handle == survey->asked || (handle->identity.st_ino && is_same(&handle->identity, &survey->asked->identity)))) {
+    // One whose file could not be told stands alone.
+    if (handle && (&handle->identity == survey->identity || (handle->identity.st_ino && is_same(&handle->identity, survey->identity))))
         survey->has[look_up(handle)] = true;
-        survey->can_write |= handle->can_write;
-    }
+}
+
+static enum standing standing_of_names(const struct stat *identity)
+{
+    struct survey survey = {.identity = identity};
+    twalk_r(handles, survey_name, &survey);
+    // If one name is gone and another is not, the query is most likely for the second.
+    return survey.has[TAKEN] ? TAKEN : survey.has[ABSENT] && !survey.has[AS_KNOWN] ? ABSENT : AS_KNOWN;
 }
 
 enum standing standing_of(const void *file)
 {
-    struct survey survey = {.asked = find_handle(file)};
-    if (survey.asked)
-        twalk_r(handles, survey_name, &survey);
-    // If one name is gone and another is not, either answer may be wrong. To seem to be there does harm only if it can take a write.
-    if (survey.has[ABSENT] && survey.has[AS_KNOWN])
-        return survey.has[TAKEN] || survey.can_write ? TAKEN : AS_KNOWN;
-    return survey.has[TAKEN] ? TAKEN : survey.has[ABSENT] ? ABSENT : AS_KNOWN;
+    struct handle *handle = find_handle(file);
+    return handle ? standing_of_names(&handle->identity) : AS_KNOWN;
+}
+
+bool would_fail_queries(const char *sent)
+{
+    struct stat named;
+    return handles && sent && stat(sent, &named) == 0 && standing_of_names(&named) == TAKEN;
 }
 
 static bool is_covered(const struct handle *handle)
