@@ -53,6 +53,7 @@ So the module refuses the unlock of an exclusive `flock` if it is not the holder
 
 **Cost.** A child that has inherited the lock and has looked at the file passes for a stranger, once. Its `LOCK_UN` says `EACCES`.
 If its close was the last, the lock stays until every program there that shares the handle has closed it, and one of those that waits for the lock must be interrupted.
+A tester (a model) showed that with Linux's client. The heir sends just what a stranger does, so the fix stays: the old bug let two programs have one lock. `an_smb_clients_flock_ends_with_an_heir_that_has_looked_at_the_file` is expected to fail.
 Seven ways to use `flock` from a shell, with three scripts at once, counted right and never hung.
 
 **What is left.** The lock is still lost in these cases:

@@ -466,6 +466,18 @@ def keeps_its_flock():
     assert not by(3, client.lock, client.UNLOCKED) and is_free("counter")
 
 
+def leaves_its_flock_to_an_heir():
+    """The child calls `fstat`, and is the last to close. Another program keeps the handle open."""
+    put(counter="0")
+    client = SmbRequests()
+    file = client.begin("counter", client.CHANGE)[0]
+    client.lock(file, client.EXCLUSIVE)
+    client.process += 1
+    client.query(file, ALL_ABOUT_IT)
+    refusal(client.lock, file, client.UNLOCKED)
+    assert is_free("counter"), "the lock has stayed"
+
+
 def loses_its_flock():
     """The same by a client that trusts its cache, so that the second program's open sends nothing."""
     put(counter="0")

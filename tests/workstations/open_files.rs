@@ -162,6 +162,13 @@ fn an_smb_clients_flock_outlasts_the_close_of_a_program_that_has_looked_the_file
 }
 
 #[test]
+fn an_smb_clients_flock_ends_with_an_heir_that_has_looked_at_the_file() {
+    allmend_env::known_bug("linuxs-smb-client-unlocks-too-soon", "the lock has stayed", || {
+        expect(Gateway::samba, "leaves_its_flock_to_an_heir")
+    });
+}
+
+#[test]
 fn an_smb_clients_flock_outlasts_another_programs_close() {
     allmend_env::known_bug("linuxs-smb-client-unlocks-too-soon", "a job has the lock too", || {
         expect(Gateway::samba, "loses_its_flock")
