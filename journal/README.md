@@ -217,6 +217,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [Upgrades and the operator's tools at `2d18e68b`](checks/upgrades-and-tools-at-2d18e68b.md)
 - [Upgrades and the operator's tools at `23b594c7`](checks/upgrades-and-tools-at-23b594c7.md)
 - [Linux's own clients, and real programs, at `2d18e68b`](checks/clients-and-programs-at-2d18e68b.md)
+- [Linux's own clients, and real programs, at `23b594c7`](checks/clients-and-programs-at-23b594c7.md)
 - [A tester on the fixes at `03adc536`](checks/a-tester-on-the-fixes-at-03adc536.md)
 - [A tester on the fixes at `15f29581`](checks/a-tester-on-the-fixes-at-15f29581.md)
 - [The fixes of the watchdog and of the gateways, after `2d18e68b`](checks/a-tester-on-the-watchdog-and-the-gateways.md)
@@ -285,6 +286,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A failover that held a node several times got it fenced](bugs/repeated-holds-are-taken-for-lag.md)
 - [An SMB client outlived its lock](bugs/an-smb-client-outlived-its-lock.md)
 - [Linux's SMB client unlocks too soon](bugs/linuxs-smb-client-unlocks-too-soon.md)
+- [An NFS client puts old bytes back](bugs/an-nfs-client-puts-old-bytes-back.md)
 - [Samba deleted a newer file](bugs/samba-deleted-a-newer-file.md)
 - [`mkfs --force` wiped a mounted volume, and `fsck` fenced its nodes](bugs/tools-take-a-mounted-volume.md)
 - [One unreadable coordinating sector stopped every mount, recovery or repair](bugs/unreadable-sector-stops-mounts-and-repair.md)
@@ -424,6 +426,9 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [With two controllers, a full link saved nothing](bugs/a-full-link-saved-nothing.md)
 - [A full ledger never saw its spared files](bugs/a-full-ledger-never-saw-its-spared-files.md)
 - [A file had two NFS handles](bugs/a-file-had-two-nfs-handles.md)
+- [An SMB listing ended early](bugs/an-smb-listing-ended-early.md)
+- [Over SMB, a linked directory hides that two files are one](bugs/a-linked-directory-hides-that-two-files-are-one.md)
+- [A time that lay ahead hid changes over NFS](bugs/a-time-ahead-hid-changes-over-nfs.md)
 - [A look into `/proc` that failed passed for an answer](bugs/a-failed-look-passed-for-an-answer.md)
 - [A shortage passed for a mount that is out of reach](bugs/a-shortage-passed-for-a-mount-out-of-reach.md)
 - [A disabled portal hid a missing secret](bugs/a-disabled-portal-hid-a-missing-secret.md)

@@ -3,14 +3,28 @@
 
 #include <stdbool.h>
 
-// Takes over those calls of the library in which the address `member` lies.
-bool watch_orphans_of(const void *member);
+// Finds the functions of Samba's that this needs.
+bool prepare_orphans(void);
 
-// The handle is one that Linux's client has opened for a program.
-void note_linuxs(const void *file);
+// The handle is one that Linux's client has opened for a program, by the name that it has `sent`. `is_new` says that this has made the file.
+void note_linuxs(const void *file, const char *sent, bool is_new);
 
-// The client that has this handle has asked to delete or replace its file.
-void note_orphan(const void *file);
+// What a query through the handle may say of its name. One that cannot be looked up counts as taken by another file.
+enum standing { AS_KNOWN, ABSENT, TAKEN };
+enum standing standing_of(const void *file);
+
+// Whether queries would fail through a new handle of the file that has this name.
+bool would_fail_queries(const char *sent);
+
+// Whether the handle may be used to read or change its file.
+bool may_access(const void *file);
+
+// For before a request that may be a rename, and after it. The new name that it has `sent` is NULL if it was none.
+void note_names(void);
+void follow_renames(const char *sent);
+
+// The client that has this handle has asked to delete or replace its file, by the name that it has `sent`.
+void note_orphan(const void *file, const char *sent);
 
 // For the end of a close.
 void forget_orphan(const void *file);
