@@ -165,6 +165,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 ## Checks
 
 - [the-list-of-wrong-answers](checks/the-list-of-wrong-answers.md): how each known way to lose data, answer wrongly or gain a right has ended.
+- [contradictions and weaker promises](checks/contradictions-and-weaker-promises.md): what became of those that the documents of 0.2.0 had.
 - [an hour on separate machines](checks/an-hour-on-separate-machines.md): 178 faults under the brief's load, and 256 and 1,024 nodes that evict nobody.
 - [an hour on a starved machine](checks/an-hour-on-a-starved-machine.md): the same load on a quarter of the cores that it needs.
 - [where-the-time-goes](checks/where-the-time-goes.md): `farm` on 64 machines beside its limit, from 64 to 1,024 nodes.

@@ -11,8 +11,8 @@ Only the reproducers are in the repository, and the verdicts are model-labelled.
 |---|---|---|---|---|
 | 1 | F13, C5 | Many processes map one file, and their node is killed. Another node's `write` and `fsync` return, and loads give the old byte for seconds more. | With up to 64 processes on 48 MiB, none of 5 runs. Without the kill, the write waits. | [many_mappers](../../tests/known-bugs/bytes/many_mappers.py) `crowd` |
 | 2 | F13, C5 | The same with 16 processes, if busy jobs share the watchdog's processors: 1.05 s beside 16 jobs on two cores, in one run of two. With 24 beside 32 jobs, 0.6 and 1.2 s. | With the priority of the watchdog's scheduling group raised, none of 4. | The same, `busy` |
-| 3 | C25 | A program sends a file by `sendfile`, and closes it. Another node saves a shorter one over it, and the first calls `stat`. The receiver then gets 3,288 zeros among 20,000 bytes, every time. A `truncate` on either node does it too. | With the descriptor open, none of 91. | [sent_bytes_become_zeros](../../tests/known-bugs/bytes/sent_bytes_become_zeros.py) |
-| 4 | C15, O23 | While a node replaces a file by `rename` every 20 ms, 1 to 4% of an SMB client's opens say that the name is not found. | None of 1,000 without the replacement. On tmpfs, 2 of 13,356. | [replaced_name_over_smb](../../tests/known-bugs/names/replaced_name_over_smb.py) |
+| 3 | C25 | A program sends a file by `sendfile`, and closes it. Another node saves a shorter one over it, and the first calls `stat`. The receiver then gets 3,288 zeros among 20,000 bytes, every time. A `truncate` on either node does it too. | With the descriptor open, none of 91. | [Fixed since](../bugs/sent-bytes-turned-into-zeros.md) |
+| 4 | C15, O23 | While a node replaces a file by `rename` every 20 ms, 1 to 4% of an SMB client's opens say that the name is not found. | None of 1,000 without the replacement. On tmpfs, 2 of 13,356. | [Fixed since](../bugs/a-replaced-file-was-absent-on-a-gateway.md) |
 | 5 | D14 | A cached read of 1 MiB whose block 50 is damaged returns 204,800 bytes. `dd count=1` exits with 0. `tar` says that the file has shrunk, stores zeros for the rest, and exits with 1. | With `O_RDWR` it says `EIO`. `cp`, libnfs and SMB clients get the error. | [short_read_at_damage](../../tests/known-bugs/bytes/short_read_at_damage.py) |
 
 ### 1. Nobody waits for a watchdog that is still at work

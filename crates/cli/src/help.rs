@@ -18,7 +18,7 @@ pub fn grouped(command: Command) -> Command {
     for (title, names) in GROUPS {
         list += &format!("{heading}{title}:{heading:#}\n");
         for member in names.iter().filter_map(|name| command.find_subcommand(name)) {
-            list += &format!("  {:12}{}\n", member.get_name(), member.get_about().unwrap_or_default());
+            list += &format!("  {:14}{}\n", member.get_name(), member.get_about().unwrap_or_default());
         }
         list += "\n";
     }

@@ -71,8 +71,8 @@ pub struct Args {
     /// It does nothing. A supervisor of 0.2.0 that was given it passes it to each node that it starts.
     #[arg(long = "lazy-names", hide = true)]
     _lazy_names: bool,
-    /// With --rejoin, on a node that runs NFS-Ganesha or Samba: make every change but a write durable before it returns,
-    /// and kill a process that may have lost something. Its clients then wait for a new server, and repeat their writes.
+    /// With --rejoin, on a node that runs NFS-Ganesha or Samba: make every change durable before it returns, and kill
+    /// a process that may have lost something. Its clients then wait for a new server, and repeat what was not answered.
     // It keeps what clients were told, at the cost of a commit in each create and a look into `/proc` for each change. Off,
     // since it stops one process and lets the rest of its script go on. Turn it on for a gateway that runs no jobs. See
     // `journal/decisions/gateways.md`.

@@ -41,7 +41,8 @@ enum Action {
         /// How long to keep a removed file, such as 12h or 7d [default: 7d]
         #[arg(long, value_name = "TIME", value_parser = times::parse_keep, allow_hyphen_values = true)]
         keep: Option<u32>,
-        /// Keep no file that was made less than this before its removal. 0 keeps all [default: 10m]
+        /// Keep no file that was made less than this before its removal. A file takes over the age of one that it
+        /// replaces. 0 keeps all [default: 10m]
         #[arg(long, value_name = "TIME", value_parser = times::parse_seconds, allow_hyphen_values = true)]
         min_age: Option<u32>,
     },
@@ -78,8 +79,8 @@ enum Action {
     /// Put back a removed file, or all that was removed below a directory
     ///
     /// Each name gets its latest version, and missing directories above the path come back too. Nothing is ever replaced:
-    /// where a name is taken, its old file stays in the trash. The command names all that it leaves there, and then fails.
-    /// An interrupted restore goes on when it is run again.
+    /// where a name is taken, its old file stays in the trash. The command names all that it leaves there, and then fails,
+    /// unless those are only versions that a later save has replaced. An interrupted restore goes on when it is run again.
     #[command(after_help = "Examples:
   allmend trash restore shot12
   allmend trash restore scene.usd --to scene.old.usd")]
