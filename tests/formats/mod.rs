@@ -103,7 +103,7 @@ fn specimens() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/formats")
 }
 
-fn lun(farm: &Farm) -> String {
+pub fn lun(farm: &Farm) -> String {
     format!("{}/iqn.2026-01.org.allmend:disk/0", farm.url())
 }
 

@@ -1,12 +1,15 @@
 //! What stands in a successor's way for a while ends no mount, and fails no job.
 
 use std::fs;
+use std::ops::Range;
 use std::os::unix::fs::{MetadataExt, symlink};
 
+use allmend_format::{Slot, Superblock};
 use rustix::process::{Pid, kill_process};
 
 use super::rig::{Fault, Rig, mounts, node_of};
 use crate::common::{Farm, Mapping, Setup, Signal, use_release, wait_for, wait_until};
+use crate::formats::{lun, set_fault};
 
 const READER: &str =
     "put('file'); fd = os.open('file', os.O_RDONLY); pause(); attempt('read', lambda: os.read(fd, 9))";
@@ -46,6 +49,31 @@ fn a_successor_waits_for_a_free_slot() {
     rig.finish();
 }
 
+/// Kills a lone node, and has the disk fail the reads of `place` until the successor has logged its `complaint`.
+fn outlast_unreadable(place: impl Fn(&Superblock) -> Range<u64>, complaint: &str) {
+    let rig = Rig(Farm::with(1, Setup { mount_options: vec!["--rejoin"], ..Setup::default() }));
+    rig.shell(&format!("qemu-img dd -O raw bs=4k count=1 if={} of=../first", lun(&rig)));
+    let place = place(&Superblock::decode(&fs::read(rig.dir().join("first")).unwrap()).unwrap());
+    let (offset, bytes) = (place.start, place.end - place.start);
+    let range = format!(r#"{{"offset":{offset},"bytes":{bytes},"reads":true,"writes":false}}"#);
+    let job = rig.job(READER);
+    rig.end_node(Fault::Kill, || set_fault(&rig, &format!("bad_ranges=[{range}]")));
+    rig.node(0).wait_for_log(&format!("again: {complaint}"));
+    set_fault(&rig, "bad_ranges=[]");
+    job.expect(&["read: b'job'"]);
+    rig.finish();
+}
+
+#[test]
+fn a_successor_waits_until_its_old_journal_can_be_read() {
+    outlast_unreadable(|layout| layout.journal_area(Slot(0)), "cannot replay the journal");
+}
+
+#[test]
+fn a_successor_waits_until_the_view_can_be_read() {
+    outlast_unreadable(|layout| layout.view_area(), "the disk cannot read sector");
+}
+
 #[test]
 fn a_descriptor_works_again_once_its_inode_can_be_read() {
     let rig = Rig::new(&[]);
@@ -58,7 +86,7 @@ while True:
     except OSError as error: assert error.errno in (errno.EIO, errno.EPERM), error",
     );
     let offset = fs::metadata(rig.path(0, "file")).unwrap().ino() * 4096;
-    let set_bad = |ranges: &str| crate::formats::set_fault(&rig, &format!("bad_ranges=[{ranges}]"));
+    let set_bad = |ranges: &str| set_fault(&rig, &format!("bad_ranges=[{ranges}]"));
     set_bad(&format!(r#"{{"offset":{offset},"bytes":4096,"reads":true,"writes":false}}"#));
     rig.upgrade();
     set_bad("");

@@ -189,9 +189,9 @@ impl Args {
 
 /// Whether a join that has failed with this `error` may succeed later. The address of an upgrade may be a new one, and wrong.
 fn may_pass(error: &anyhow::Error, link: &Link) -> bool {
-    use allmend_cluster::Error::{Exclusive, Listen, NoFreeSlot};
+    use allmend_cluster::Error::{Exclusive, Listen, NoFreeSlot, Replay, Unreadable};
     match error.downcast_ref() {
-        Some(VolumeError::Cluster(Exclusive | NoFreeSlot(_))) => true,
+        Some(VolumeError::Cluster(Exclusive | NoFreeSlot(_) | Replay { .. } | Unreadable(_))) => true,
         Some(VolumeError::Cluster(Listen { .. })) => !link.is_upgrade(),
         _ => false,
     }
