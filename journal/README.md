@@ -165,6 +165,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 ## Checks
 
 - [the-list-of-wrong-answers](checks/the-list-of-wrong-answers.md): how each known way to lose data, answer wrongly or gain a right has ended.
+- [every find and known bug](checks/every-find-and-known-bug.md): which are fixed, tried, without a fix or not reached, and what their reproducers show.
 - [contradictions and weaker promises](checks/contradictions-and-weaker-promises.md): what became of those that the documents of 0.2.0 had.
 - [an hour on separate machines](checks/an-hour-on-separate-machines.md): 178 faults under the brief's load, and 256 and 1,024 nodes that evict nobody.
 - [an hour on a starved machine](checks/an-hour-on-a-starved-machine.md): the same load on a quarter of the cores that it needs.
@@ -487,6 +488,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A successor or a waiting call missed what only memory had](bugs/what-a-successor-did-not-know.md)
 - [An early fence failed jobs that a plain mount would have kept](bugs/an-early-fence-cost-jobs.md)
 - [A successor gave up over what would have passed](bugs/a-successor-gave-up-too-soon.md)
+- [A read error at a takeover ended the mount](bugs/a-read-error-at-a-takeover-ended-the-mount.md)
 - [A reload of all nodes lost the locks of the last](bugs/a-reload-of-all-lost-locks.md)
 - [A node's new process forgot for whom it was sparing deleted files](bugs/a-new-process-forgot-whom-it-spared-for.md)
 - [Every successor panicked over a descriptor that it was to discard](bugs/every-successor-panicked.md)
