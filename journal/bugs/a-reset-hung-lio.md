@@ -33,6 +33,9 @@ A lone mount reset the unit as a trial, between "joined" and "mounted", since LI
 
 A reset is still sent when no login has proved a fence: its first fencer has died, two have contested it, or a portal is lost. So it is for a heartbeat's bad sector. It is the only thing that then waits for the writes of a victim that is still connected.
 
+**It has stopped answering once since.** In one of six runs of the reviewer's eight nodes that mount together, at `23b594c7`, four jobs hung and no later login was answered. No node had been killed before that, and there was no CHAP.
+Another test had filled those processors, and the logs were not kept. Three of the other five runs were starved on purpose, and sent no reset.
+
 An ORDERED command looked like a better barrier, since LIO has it wait for the commands of all sessions, even closing ones. But 6.1 does not count an aborted or stopped command out of `non_ordered`. One such, and the barrier would stop the LUN for good. That was read and not tried.
 
 **Test.** `neither_a_trial_nor_a_proved_fence_resets_lio_and_that_fence_outlasts_a_held_write`, in `crates/cluster/tests/simulated/weak_swaps.rs`, counts the resets. The stand-in does not hang.

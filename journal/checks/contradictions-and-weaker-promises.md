@@ -28,7 +28,7 @@ A developer (a model) who wrote none of the fixes held each against the pages, t
 | 17 | When `trash restore` fails | The help is mended now. |
 | 18 | A short pause costs no job, though the fence comes early. | [Receipts](../decisions/receipts.md) and [retained locks](../decisions/retained-locks.md) make both true. [A pause of the whole machine](../bugs/a-pause-killed-readers.md#what-is-left) is listed. |
 | 19 | One bad block took the table of bad sectors and its copies. | [Fixed,](../bugs/the-table-and-its-copies-share-a-block.md) by a feature. |
-| 20 | The program calls itself 0.2.0, as the release before it does. | **Still so,** and now listed. It takes a new number in `Cargo.toml`. |
+| 20 | The program calls itself 0.2.0, as the release before it does. | Mended now: it is 0.3.0. |
 | 21 | The page on reliability called an old commit today's code. | Gone: each run names its commit. |
 
 Three more were met, and are mended. N8 still promised that `fallocate` zeroes, which [A7 refuses](../decisions/no-zero-range.md). Two pages spoke of several LUNs, which only test builds have.

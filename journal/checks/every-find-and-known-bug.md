@@ -30,10 +30,10 @@ The last column is the finder's own program, run once on a release build of `23b
 | | Bug | End | Reproducer |
 |---|---|---|---|
 | **The first testers and reviewers, on `13624fb9`** | | | |
-| contracts 1 | Two nodes take one slot on LIO. | [Fixed in part.](../bugs/two-nodes-took-one-slot-on-lio.md) It stays beside 0.2.0, and behind an access list. | Not run |
-| contracts 2 | A fence proves nothing past 712 registrations. | [Fixed.](../bugs/a-cut-list-proved-a-fence.md) | Not run |
-| contracts 3 | Half a login stops every fence on LIO. | [Fixed in part.](../bugs/half-a-login-stopped-every-fence.md) Open with CHAP. | Not run |
-| contracts 4 | Idle nodes use up LIO. | [Fixed.](../decisions/taking-turns-on-lio.md) | Not run |
+| contracts 1 | Two nodes take one slot on LIO. | [Fixed in part.](../bugs/two-nodes-took-one-slot-on-lio.md) It stays beside 0.2.0, and behind an access list. | Not seen in five runs on Linux 6.1. In a sixth, [LIO stopped answering](../bugs/a-reset-hung-lio.md#what-is-left). |
+| contracts 2 | A fence proves nothing past 712 registrations. | [Fixed.](../bugs/a-cut-list-proved-a-fence.md) | Ends at the refusal of the mount |
+| contracts 3 | Half a login stops every fence on LIO. | [Fixed in part.](../bugs/half-a-login-stopped-every-fence.md) Open with CHAP. | No verdict: the session that it stops is no longer opened. |
+| contracts 4 | Idle nodes use up LIO. | [Fixed.](../decisions/taking-turns-on-lio.md) | Not seen |
 | contracts 5 | A full queue turns heartbeats away. | [Fixed.](../bugs/a-full-queue-turned-heartbeats-away.md) | Not seen |
 | history 1 | The end of a write is made twice. | [Fixed.](../bugs/a-landed-change-was-judged-again.md) | Not seen |
 | history 2 | A `rename` returns 0, and has not happened. | [Fixed.](../bugs/a-landed-change-was-judged-again.md) | Not seen |
@@ -75,16 +75,16 @@ The last column is the finder's own program, run once on a release build of `23b
 | field 7 | `getcwd` in a container fails for good. | [Fixed.](../bugs/mounts-of-containers-were-not-found.md) | Not seen |
 | crowds 1 | With two controllers, a full link saves nothing. | [Fixed.](../bugs/a-full-link-saved-nothing.md) | Not seen |
 | crowds 2 | More overload gives less patience. | [Fixed in part.](../bugs/patience-depended-on-who-judged.md) A node's first stall still gets it fenced early. | Not seen |
-| crowds 3 | A second judge ignores the overload. | [Fixed.](../bugs/patience-depended-on-who-judged.md) | No verdict (1); Not run (2) |
-| crowds 4 | The dead delay their own fence. | [Fixed.](../bugs/patience-depended-on-who-judged.md) | Not run |
-| crowds 5 | In overload, a cut-off node stays for a minute. | [Fixed.](../bugs/patience-depended-on-who-judged.md) | Not run |
-| crowds 6 | On a slow disk, the dead are recovered late. | [Tried and failed.](../bugs/overload-outlasts-the-verdict.md) | Not run |
-| crowds 7 | A node that leaves gives up, and is fenced. | [Fixed.](../bugs/a-leaver-gave-up-in-a-queue.md) | Not run |
-| crowds 8 | A false report of lost stores | [Fixed.](../bugs/a-leaver-gave-up-in-a-queue.md) | Not run |
+| crowds 3 | A second judge ignores the overload. | [Fixed.](../bugs/patience-depended-on-who-judged.md) | No verdict: the first stall gets a node fenced. Not seen with `--fence-after 3s`. |
+| crowds 4 | The dead delay their own fence. | [Fixed.](../bugs/patience-depended-on-who-judged.md) | Not seen |
+| crowds 5 | In overload, a cut-off node stays for a minute. | [Fixed.](../bugs/patience-depended-on-who-judged.md) | No verdict, likewise. Not seen with that option. |
+| crowds 6 | On a slow disk, the dead are recovered late. | [Tried and failed.](../bugs/overload-outlasts-the-verdict.md) | **Fires:** 68 s |
+| crowds 7 | A node that leaves gives up, and is fenced. | [Fixed.](../bugs/a-leaver-gave-up-in-a-queue.md) | Not seen |
+| crowds 8 | A false report of lost stores | [Fixed.](../bugs/a-leaver-gave-up-in-a-queue.md) | Not seen |
 | machines 1 | 1,024 nodes evict each other. | [Fixed.](../bugs/a-full-network-was-taken-for-a-split.md) None was evicted in [two runs](an-hour-on-separate-machines.md#256-and-1024-nodes-none-was-evicted). | |
-| machines 2 | One cut link makes every bystander a suspect. | [Fixed.](../bugs/one-cut-link-made-every-bystander-a-suspect.md) | Not run |
-| machines 3 | A hot directory jams when its owner dies. | [Fixed in part.](../bugs/a-hot-directory-waited-for-its-owners-disk.md) It is shown to be gone only in the simulator. | Not run |
-| machines 4 | A node's backlog feeds itself. | [Fixed.](../bugs/a-backlog-fed-itself.md) | Not run |
+| machines 2 | One cut link makes every bystander a suspect. | [Fixed.](../bugs/one-cut-link-made-every-bystander-a-suspect.md) | Not seen |
+| machines 3 | A hot directory jams when its owner dies. | [Fixed in part.](../bugs/a-hot-directory-waited-for-its-owners-disk.md) It is shown to be gone only in the simulator. | Not seen |
+| machines 4 | A node's backlog feeds itself. | [Fixed.](../bugs/a-backlog-fed-itself.md) | Not seen |
 | machines 5 | One starved machine holds up the farm. | [Fixed in part.](../bugs/a-starved-machine-held-up-the-farm.md) Three or more still do. | |
 | sizes 1 | One large deletion gives a false `EDQUOT`. | [Fixed.](../bugs/everybody-waited-for-a-whole-sweep.md) | Not seen |
 | sizes 2 | It stalls other nodes' writers. | [Fixed.](../bugs/everybody-waited-for-a-whole-sweep.md) | Not seen |
@@ -164,12 +164,12 @@ The last column is the finder's own program, run once on a release build of `23b
 | K59 | Among over 65 nodes, cut links evict the sounder end. | [Not reached.](../bugs/a-survey-overlooked-newcomers-and-the-dead.md#what-is-left) | |
 | K60 | A shared directory jams on a slow network. | [Fixed in part.](../bugs/a-polled-directory-jams-on-a-slow-network.md#what-is-left) Moves of directories still take turns. | |
 | K61 | Ten takeovers a second stall shared directories. | [Not checked.](final-runs-6c2263db.md) That run was not repeated. | |
-| K62 | A takeover with 100,000 open files stalls all calls. | [Fixed in part.](../bugs/a-takeover-of-many-files-was-slow.md) It still takes seconds. | **Fires** (1); Not seen (1) |
+| K62 | A takeover with 100,000 open files stalls all calls. | [Fixed in part.](../bugs/a-takeover-of-many-files-was-slow.md) It still takes seconds. | **Fires** on starved processors: 19 s. Two other runs took 10 s. |
 | K63 | Searches of `/proc` take two cores. | [Not reached.](../bugs/searches-for-holders-starved-the-farm.md#what-is-left) | |
 | K64 | A job without a processor holds up its file. | [Not reached.](../bugs/a-starved-job-holds-up-a-file.md) | |
 | K65 | Overlapping truncates stall a mapped file. | [Not reached.](../bugs/fill-waits-for-a-truncate-that-waits-for-it.md) | |
 | K66 | A full thin disk blocks every recovery or mount. | [Tried and failed.](../bugs/a-full-disk-that-cannot-flush-stops-recovery.md#what-was-tried) That was before this round. | |
-| K67 | One far node slows the others' reads. | [Not reached.](promise-check-88b82143.md#earlier-testers-reproducers) | **Fires** |
+| K67 | One far node slows the others' reads. | [Not reached.](promise-check-88b82143.md#earlier-testers-reproducers) | **Fires:** 7.7 s for 0.4 s |
 | K68 | One `msync` takes 3 s on Debian's kernels. | [Fixed.](../decisions/witnesses-of-dropped-pages.md#kernels-whose-splice-copies) | Ends at the refusal |
 | K69 | A silent node holds up files that it has only read. | [Tried and failed.](../bugs/a-write-waits-for-a-silent-reader.md#what-was-tried) That was before this round. | |
 | K70 | After a kill in an upgrade, each append takes 5 s. | [Fixed.](../bugs/false-failures-at-a-takeover.md) | Not seen |
@@ -342,3 +342,24 @@ The last column is the finder's own program, run once on a release build of `23b
 | [the hour on separate machines](an-hour-on-separate-machines.md) 1 | Six reads end short as their mount is killed. | [No fix, by one argument.](../bugs/a-cached-read-ends-short-before-an-error.md) | |
 | the hour on separate machines 2 | Two shaky machines' nodes are fenced. | [Fixed.](../bugs/a-shaky-machine-was-fenced-early.md) That hour was not repeated. | |
 | the hour on separate machines 3 | Calls take over 30 s on a starved machine. | [Fixed in part.](../bugs/a-starved-machine-held-up-the-farm.md) Others wait 15 s for it. Its own jobs are as slow as it is. | |
+
+## The older reproducers
+
+231 more are of bugs that had been fixed before `13624fb9`, or of K62. They ran on the same build, and no fixed bug has come back.
+
+| Cases | Outcome |
+|--:|---|
+| 199 | Not seen |
+| 1 | **Fires:** K62 |
+| 5 | Need an overlay's upper layer, which is refused. One counts that as its bug. |
+| 13 | Need `--writable-mappings`, and are not seen with it. |
+| 2 | Need that too, and then give no verdict: they expect a job to be barred, and it is killed. |
+| 6 | Expect a lock to be lost, which now comes back. Three were changed so that a rival takes it, and their jobs were killed, as they must be. |
+| 2 | Wake a stopped node, which is now killed. Without that step they are not seen. |
+| 3 | **Not run:** two need a build of `4eb8f01`, and one Python's module for LMDB. |
+
+## What the listing found
+
+- [History 8](../bugs/a-read-error-at-a-takeover-ended-the-mount.md) had never been fixed. Its program had only stopped showing it.
+- The programs for SMB need Samba's module, and two showed their bugs until it was installed. The table has the runs with it.
+- Four open bugs were only in the journal, and are now among [the rare bugs](../../tests/known-bugs/rare.md).
