@@ -239,6 +239,10 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 [The known issues](../docs/known-issues.md), [the rare bugs](../tests/known-bugs/rare.md) or the entry itself says what is left of each.
 
 - [A successor gave a directory before it was listed there](bugs/a-successor-gave-a-directory-before-it-was-listed.md)
+- [The trash went for the space of closed files that were being spared](bugs/the-trash-went-for-spared-files.md)
+- [A quota refused for the deleted files of a node that had gone](bugs/a-quota-refused-for-a-departed-nodes-deleted-files.md)
+- [A racing rename of a directory said `ESTALE`](bugs/a-racing-rename-said-estale.md)
+- [A counter that could not be read stayed zero](bugs/an-unread-counter-stayed-zero.md)
 - [Renames of directories queue for one turn](bugs/renames-of-directories-queue-for-one-turn.md)
 - [Overload outlasts the verdict](bugs/overload-outlasts-the-verdict.md)
 - [What was unreadable was taken for corrupt](bugs/unreadable-was-taken-for-corrupt.md)
@@ -416,6 +420,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A full ledger never saw its spared files](bugs/a-full-ledger-never-saw-its-spared-files.md)
 - [A file had two NFS handles](bugs/a-file-had-two-nfs-handles.md)
 - [A look into `/proc` that failed passed for an answer](bugs/a-failed-look-passed-for-an-answer.md)
+- [A shortage passed for a mount that is out of reach](bugs/a-shortage-passed-for-a-mount-out-of-reach.md)
 - [A disabled portal hid a missing secret](bugs/a-disabled-portal-hid-a-missing-secret.md)
 - [A list that was cut short proved a fence](bugs/a-cut-list-proved-a-fence.md)
 - [A kill undid changes of names that had been confirmed](bugs/a-confirmation-left-out-names.md)
@@ -493,7 +498,8 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A leaving node never finished unregistering](bugs/a-leaving-node-did-not-unregister.md)
 - [For a minute after a fence, deleting made no room under a quota](bugs/a-quota-stayed-full-after-a-fence.md)
 - [A restore to a new path left a living directory's files in silence](bugs/a-restore-to-a-new-path-was-silent.md)
-- [A counter that could not be read stayed zero](bugs/an-unread-counter-stayed-zero.md)
+- [The margin stayed lent for good](bugs/the-margin-stayed-lent.md)
+- [The simulator took a rename onto its own name for a change](bugs/the-simulator-took-a-rename-to-itself-for-a-change.md)
 - [A quota stayed full for a minute after an upgrade](bugs/a-quota-stayed-full-after-an-upgrade.md)
 - [A full quota freed a file that a program held](bugs/a-full-quota-freed-a-held-file.md)
 - [A damaged quota file deleted for good](bugs/a-damaged-quota-file-deleted-for-good.md)
@@ -788,12 +794,14 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [The cache ignored a container's limit on memory](bugs/the-cache-ignored-a-containers-limit.md)
 - [Moves of directories starved when all nodes tangled the same few](bugs/tangled-moves-starve.md)
 - [The load driver's tests ended before their scenes had begun](bugs/the-load-drivers-tests-ran-out-of-time.md)
+- [tmpfs shows zeros beside a truncate](bugs/tmpfs-shows-zeros-beside-a-truncate.md)
 - [Torture's rehearsal trusted tmpfs to list every name](bugs/tmpfs-skips-names-in-a-listing.md)
 - [The simulator's search for an order gives up on a history that seems right](bugs/the-search-gives-up-on-a-right-history.md)
 - [The simulator blamed a fenced node for `EIO`](bugs/the-simulator-blamed-a-fenced-node-for-eio.md)
 - [The simulator logged in while both controllers were away](bugs/the-simulator-logged-in-during-a-failover.md)
 - [A short torture failed by chance, with nothing broken](bugs/torture-ended-before-its-checks-had-run.md)
 - [Torture took the walk of a deep path as one step](bugs/torture-took-a-walk-as-one-step.md)
+- [Torture misjudged two refusals of a dead mount](bugs/torture-misjudged-two-refusals-of-a-dead-mount.md)
 - [Torture wanted all of a read that a death had cut short](bugs/torture-wanted-all-of-a-read-cut-short.md)
 - [A URL with portals of two LUNs reached either, at random](bugs/two-luns-in-one-url.md)
 - [`umount` returned before the last changes were durable](bugs/umount-returned-before-durability.md)
