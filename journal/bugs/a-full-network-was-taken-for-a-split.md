@@ -38,7 +38,7 @@ Two special rules for newcomers then changed nothing. The judge had kept the ans
 
 A real cut on such a network can take several surveys. With messages of up to 3 s it took 21 to 36 s, against 24 to 50 before. On processors that are ten times too slow, the worst of four seeds took 56 s, against 42. Splits of 256 and 1,024 calm nodes take as long as before.
 
-## What is left
+## Narrow links
 
 Twelve real nodes had their links to each other narrowed by `tc`, each to the rate below and up to 165 kbit/s more, while the disk's stayed wide. Half of the ports then failed for 0.9 s. These were fenced in 50 s, in one run each:
 
@@ -48,5 +48,27 @@ Twelve real nodes had their links to each other narrowed by `tc`, each to the ra
 | 250 | 11 | 11 |
 | 100 | 12 | 12 |
 
-On the narrower links the first survey evicts nobody, but a later one evicts nearly all. Most likely the surveys' own calls, of over 9 KB each, and their repeats on new connections fill the links until no answer comes at all. That looks just like a failure of the whole network.
-A node could count a call as under way while its bytes keep arriving. That was not tried.
+The simulator now has such links (`sim::narrow`), and showed three causes. Each call and answer is over 9 KB, so one survey fills 250 kbit/s for 6 s.
+
+1. A connection that had no answer for 1 s was replaced, and sent all again.
+2. A survey ended with answers still on their way. Those delayed the acknowledgements, which opened the next survey, whose calls stood behind them.
+3. Every node stepped back and cleared itself, again and again.
+
+A node is now *backed up* once calls or answers have been arriving for a second, with no gap as long (`peers/trickle.rs`). On a sound network they come at once, and across a cut never.
+It then replaces no connection, asks nobody again and does not step back. A judge that has been backed up waits while answers still come, for up to 20 s. And a link never has two calls under way.
+
+| Simulated nodes lost | 500 kbit/s | 250 | 100 |
+|---|--:|--:|--:|
+| Before, of 96 | 13 | 28 | 40 |
+| Holding back each report instead of the judge, of 96 | 0 | 0, but the surveys never ended | 5 |
+| After, of 288 | 0 | 0 | 25 |
+| The same, with a new call in each survey | 0 | 1 | 29 |
+| The same, asking again | 0 | 2 | 30 |
+
+The twelve real nodes at 250 kbit/s lost none, in one run. The tests are `a_survey_on_narrow_links_evicts_nobody` and the two after it, in `surveys.rs`.
+
+**Cost.** Where calls trickle, the verdict on a real cut waits for them.
+
+## What is left
+
+At 100 kbit/s about one node of twelve is still evicted in a minute, and one survey follows another.

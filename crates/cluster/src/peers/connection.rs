@@ -115,7 +115,9 @@ impl Peers {
         let link = link.clone();
         self.me.spawn(self.clone(), async move |peers| {
             let (serial, mut pause) = (link.borrow().serial, REDIAL_PAUSE_MIN);
-            let is_wanted = |link: &Link| !link.is_closed && (link.serial == serial || !link.is_connected());
+            let is_wanted = |link: &Link| {
+                !link.is_closed && (!link.is_connected() || link.serial == serial && peers.has_stalled(link))
+            };
             while is_wanted(&link.borrow()) {
                 match peers.connect(peer, &link).await {
                     Ok(stream) => peers.adopt(peer, link.clone(), stream, peers.id),
@@ -300,8 +302,14 @@ impl Peers {
                 }
                 Frame::Item(item) => match link.sequence.receive(cursor, &item)? {
                     // These wait for no view, since they are to show the network's health and not the disk's.
-                    true if item == Item::Challenge => link.push(Item::Echo, || heard),
-                    true if item == Item::Echo => link.echoes += 1,
+                    true if item == Item::Challenge => {
+                        self.trickle.note_arrival(heard);
+                        link.push(Item::Echo, || heard);
+                    }
+                    true if item == Item::Echo => {
+                        self.trickle.note_arrival(heard);
+                        link.echoes += 1;
+                    }
                     true => {
                         link.idle_sweeps = 0;
                         link.inbox.push_back((*view, item));

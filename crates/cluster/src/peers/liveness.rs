@@ -58,13 +58,12 @@ impl Peers {
     /// connections that have stalled.
     fn tend_links(self: &Rc<Self>) -> Pace {
         let (time, mut pace) = (self.me.clock.now(), Pace::Idle);
-        let stall = self.me.time_for_a_call(STALL);
         self.tended.borrow_mut().retain(|(peer, link)| {
             if link.borrow().sequence.owes_acknowledgement() {
                 link.borrow_mut().nudge();
             }
             link.borrow_mut().probe_if_in_doubt(time);
-            if self.wait_on(&link.borrow()) >= stall && link.borrow().connection_age() >= Some(stall) {
+            if self.has_stalled(&link.borrow()) {
                 self.dial(*peer, link);
             }
             if link.borrow().is_unsettled() {
@@ -76,6 +75,20 @@ impl Peers {
             link.is_tended
         });
         pace
+    }
+
+    /// Whether its connection is to be replaced. That sends all again, which a link that is only narrow could not bear.
+    pub(super) fn has_stalled(&self, link: &Link) -> bool {
+        let stall = || self.me.time_for_a_call(STALL);
+        self.wait_on(link) >= STALL
+            && self.wait_on(link) >= stall()
+            && link.connection_age() >= Some(stall())
+            && !self.is_backed_up()
+    }
+
+    /// Whether a survey's calls are still trickling in.
+    pub fn is_backed_up(&self) -> bool {
+        self.trickle.goes_on(self.me.clock.now())
     }
 
     fn note_lateness(&self, link: &mut Link) {
@@ -106,12 +119,15 @@ impl Peers {
         }
     }
 
-    /// Sends `peer` a challenge, and gives a mark for [`Self::has_answered`].
+    /// Sends `peer` a challenge, unless the last is still under way, and gives a mark for [`Self::has_answered`].
     ///
-    /// Only the echo of this very challenge shows that the network carries large packets both ways. An
+    /// Only an echo that has yet to come shows that the network carries large packets both ways. An
     /// acknowledgement is small, and that of an earlier item can come from a peer that has since gone deaf.
     pub fn challenge(self: &Rc<Self>, peer: NodeId) -> u64 {
         let mark = self.ask(peer, |link| link.challenges).unwrap_or(0);
+        if mark > 0 && !self.has_answered(peer, mark - 1) {
+            return mark - 1;
+        }
         self.push(peer, Item::Challenge, |link| link.challenges += 1);
         mark
     }

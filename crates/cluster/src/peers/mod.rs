@@ -17,6 +17,7 @@ mod outlet;
 mod router;
 mod same_disk;
 mod sequence;
+mod trickle;
 mod visitor;
 
 use std::cell::{Cell, RefCell};
@@ -38,6 +39,7 @@ pub use self::fuzz::fuzz_peer_bytes;
 use self::link::Link;
 pub use self::router::UNSERVED;
 use self::router::{Arrival, Routed, Router};
+use self::trickle::Trickle;
 pub use self::visitor::Visit;
 use crate::Gone;
 use crate::liveness::registrant::Registrant;
@@ -61,6 +63,7 @@ pub(crate) struct Peers {
     tended: RefCell<Vec<(NodeId, Rc<RefCell<Link>>)>>,
     /// When one of them was last found to have come back, on the watch clock.
     late_answer_at: std::cell::Cell<Option<std::time::Duration>>,
+    trickle: Trickle,
     /// For what this node sends to itself. Only its inbox and its calls are used.
     loopback: RefCell<Link>,
     /// The keys that the disk listed when it was last asked.
@@ -101,6 +104,7 @@ impl Peers {
             links: RefCell::default(),
             tended: RefCell::default(),
             late_answer_at: Default::default(),
+            trickle: Trickle::default(),
             loopback: RefCell::default(),
             listed_keys: RefCell::default(),
             listing: Mutex::default(),

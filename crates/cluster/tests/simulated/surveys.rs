@@ -275,3 +275,60 @@ fn one_cut_link_makes_no_bystander_a_suspect() {
         assert!(took < ms(5000), "it took {took:?}");
     });
 }
+
+/// Twelve nodes whose links to each other pass `kbit` a second, and up to 165 more. The disk's stay wide.
+async fn farm_on_narrow_links(kbit: u64) -> Rc<Farm> {
+    let farm = Farm::format(16).await;
+    farm.rejoins.set(pick(&[false, true]));
+    farm.chatter.set(Some(ms(500)));
+    farm.mount_all(0..12).await;
+    (0..12).for_each(|index| sim::narrow(farm.host(index), kbit + 15 * index as u64, farm.disk.host()));
+    sleep(ms(3000 + random() % 1000)).await;
+    farm
+}
+
+/// Has half of the ports fail for a moment, which opens a survey. Its calls fill the links for far longer than it usually lasts.
+async fn open_a_survey(farm: &Farm) {
+    for (from, to) in (0..12).flat_map(|from| (0..6).map(move |to| (from, to))) {
+        sim::cut(farm.host(from), farm.host(to));
+    }
+    sleep(ms(900)).await;
+    sim::mend_all();
+}
+
+#[test]
+fn a_survey_on_narrow_links_evicts_nobody() {
+    for kbit in [500, 250] {
+        simulate(4, async || {
+            let farm = farm_on_narrow_links(kbit).await;
+            open_a_survey(&farm).await;
+            sleep(ms(50_000)).await;
+            assert_eq!(farm.members().len(), 12);
+        });
+    }
+}
+
+/// The narrowest there are nearly three times as slow as the widest, and may go.
+#[test]
+fn on_still_narrower_ones_most_nodes_stay() {
+    simulate(4, async || {
+        let farm = farm_on_narrow_links(100).await;
+        open_a_survey(&farm).await;
+        sleep(ms(50_000)).await;
+        assert!(farm.members().len() >= 9);
+    });
+}
+
+#[test]
+fn a_node_that_is_cut_off_goes_though_the_other_links_are_narrow() {
+    simulate(4, async || {
+        let farm = farm_on_narrow_links(250).await;
+        for other in (1..12).map(|other| farm.host(other)) {
+            sim::cut(farm.host(0), other);
+            sim::cut(other, farm.host(0));
+        }
+        time_until_gone(&farm, &[0]).await;
+        sleep(ms(20_000)).await;
+        assert_eq!(farm.members().len(), 11);
+    });
+}

@@ -35,7 +35,7 @@ pub(crate) use executor::{Join, Timer, spawn_here};
 pub use host::{Fault, Host, on_failpoint};
 pub(crate) use host::{at_exit, failpoint};
 pub use network::{
-    Network, break_connections, close_ports, cut, drop_large_packets, is_sound, mend, mend_all,
+    Network, break_connections, close_ports, cut, drop_large_packets, is_sound, mend, mend_all, narrow,
     reject_connections, set_link_delay, set_network,
 };
 pub use processor::Processor;

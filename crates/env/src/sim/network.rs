@@ -14,6 +14,9 @@ use super::host::Host;
 use super::world::{Event, World, with};
 use crate::time::nanos;
 
+/// What a packet has besides its data.
+const HEADER_BYTES: usize = 66;
+
 /// How the network behaves.
 #[derive(Clone, Debug)]
 pub struct Network {
@@ -132,6 +135,14 @@ pub(super) struct Port {
     pub(super) acceptors: Vec<Waker>,
 }
 
+/// One queue for all that comes to a host.
+struct Narrows {
+    ns_per_byte: u64,
+    /// Whose packets pass it by.
+    spared: Host,
+    empty_at: u64,
+}
+
 #[derive(Default)]
 pub(super) struct Wires {
     pub(super) settings: Network,
@@ -144,6 +155,7 @@ pub(super) struct Wires {
     /// Those that refuse them, as if nothing listened.
     pub(super) rejecting: FxHashSet<Host>,
     delays_ns: FxHashMap<(Host, Host), u64>,
+    narrows: FxHashMap<Host, Narrows>,
     /// The largest write that gets through, on the links that have such a limit.
     write_bytes_max: FxHashMap<(Host, Host), usize>,
     /// Ends whose next segment met a cut or a machine that is off.
@@ -162,7 +174,14 @@ impl World {
         if self.random.one_in(settings.spike_one_in) {
             latency += self.random.up_to(nanos(settings.spike_max));
         }
-        latency + self.wires.delays_ns.get(&(from, to)).unwrap_or(&0)
+        latency + self.wires.delays_ns.get(&(from, to)).unwrap_or(&0) + self.queue(from, to, 0)
+    }
+
+    /// Puts so many `bytes` into the queue before `to`, if it has one, and says how long that takes to empty.
+    fn queue(&mut self, from: Host, to: Host, bytes: usize) -> u64 {
+        let Some(narrows) = self.wires.narrows.get_mut(&to).filter(|it| it.spared != from) else { return 0 };
+        narrows.empty_at = narrows.empty_at.max(self.now) + bytes as u64 * narrows.ns_per_byte;
+        narrows.empty_at - self.now
     }
 
     /// Makes a connection, and returns the client's end.
@@ -182,6 +201,7 @@ impl World {
         let (from, to) = (self.end(id).host, self.end(id.peer()).host);
         let bytes = if let Segment::Data(data) = &segment { data.len() } else { 0 };
         self.record(id.0 ^ (bytes as u64) << 32);
+        self.queue(from, to, bytes + HEADER_BYTES);
         // A byte a nanosecond is about what 10 Gbit/s carries.
         let arrival = self.now + self.latency_ns(from, to) + bytes as u64;
         let end = self.end(id);
@@ -296,6 +316,12 @@ pub fn set_network(settings: Network) {
 /// Adds `delay` to all that `from` sends to `to`, in place of any earlier delay.
 pub fn set_link_delay(from: Host, to: Host, delay: Duration) {
     with(|world| world.wires.delays_ns.insert((from, to), nanos(delay)));
+}
+
+/// Has all that comes to `host`, but from the `spared` one, wait in one queue that passes so many bits a second.
+pub fn narrow(host: Host, kbit_per_s: u64, spared: Host) {
+    let narrows = Narrows { ns_per_byte: 8_000_000 / kbit_per_s, spared, empty_at: 0 };
+    with(|world| world.wires.narrows.insert(host, narrows));
 }
 
 /// Lets nothing through from `from` to `to`. The other direction is not affected.

@@ -44,6 +44,7 @@ pub(crate) async fn judge_surveys(node: Rc<Node>) {
         history.retain(|past| node.me.clock.since(past.began) < MEMORY);
         let mut judge = Judge::new(&node, survey, &history);
         while views.roster().head.survey == Some(survey) {
+            judge.has_been_backed_up |= node.peers.is_backed_up();
             if (judge.is_a_reader() || judge.has_its_turn())
                 && let Err(error) = judge.deliberate().await
             {
@@ -93,6 +94,7 @@ struct Judge<'a> {
     /// Under strain, those that seem to be cut off.
     doubted: Vec<NodeId>,
     answers: Answers,
+    has_been_backed_up: bool,
 }
 
 impl<'a> Judge<'a> {
@@ -114,6 +116,7 @@ impl<'a> Judge<'a> {
             late_links,
             doubted: Vec::new(),
             answers: Answers::default(),
+            has_been_backed_up: false,
         }
     }
 
@@ -152,7 +155,7 @@ impl<'a> Judge<'a> {
                     .extend(report.unheard.iter().map(|other| [*slot.min(other), *slot.max(other)]));
             }
         }
-        if !self.has_its_turn() {
+        if self.is_draining(&reports) || !self.has_its_turn() {
             return Ok(());
         }
         if reports.len() == candidates.len() && Links::new(&candidates, &reports, Maturity::Begun).is_whole()
@@ -220,6 +223,15 @@ impl<'a> Judge<'a> {
             false => losers = self.losers_under_strain(&links, &reports, is_complete, is_certain),
         }
         self.close(&losers).await
+    }
+
+    /// Whether the survey's own calls fill the links. A verdict would then go by chance, and the next survey would add more calls.
+    fn is_draining(&self, reports: &Reports) -> bool {
+        let Node { me, peers, .. } = self.node;
+        let answers_come = me.clock.age(self.evidence_since).working < me.timing.partition_after / 2;
+        (peers.is_backed_up() || self.has_been_backed_up && answers_come)
+            && reports.values().any(|report| !report.unheard.is_empty())
+            && me.clock.age(self.began).working < Timing::CAP
     }
 
     /// Those who reach nobody that stays. Failing that it is one node, for a cut that lateness cannot explain, or that has lasted

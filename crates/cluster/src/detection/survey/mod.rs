@@ -15,6 +15,7 @@
 //! - **A tie goes against the node that has had trouble with more of its links.**
 //! - **Under strain a missing answer may only be late.** So those go who reach nobody that stays, and otherwise one node at most.
 //! - **So it may on a network that is full,** which no heartbeat need show. The answers that did come tell of that (`chance`).
+//! - **The survey's own calls may be what fills it.** While they trickle in, no verdict is given and nothing is sent again.
 //! - **An early verdict needs a majority of all members, who are trusted, and whose own links have been sound throughout.** It goes
 //!   by no report whose writer the judge has not seen beating.
 

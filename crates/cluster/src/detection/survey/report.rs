@@ -202,7 +202,7 @@ impl<'a> Reporter<'a> {
     /// A second question gets as long as the first, so it is put only while the judge will wait that long.
     fn ask_again_where_silent(&mut self) {
         let (Node { me, peers, .. }, length) = (self.node, self.length());
-        if me.clock.since(self.began) >= length * JUDGE_PATIENCE / 2 {
+        if me.clock.since(self.began) >= length * JUDGE_PATIENCE / 2 || peers.is_backed_up() {
             return;
         }
         let interval = length / PROBES_PER_SURVEY;
@@ -280,7 +280,8 @@ impl<'a> Reporter<'a> {
         // A sample may show the larger of two nearly equal sides as the smaller.
         let odds = if self.questions.len() + 1 >= candidates(roster).len() { 1 } else { 3 };
         let is_overdue = me.clock.since(self.began) >= self.length() * (JUDGE_PATIENCE + 1);
-        let is_losing = me.clock.since(self.last_answer) >= me.timing.suspect_after.mul_f64(me.stretch())
+        let is_losing = !self.node.peers.is_backed_up()
+            && me.clock.since(self.last_answer) >= me.timing.suspect_after.mul_f64(me.stretch())
             && match missed[..] {
                 [other] if heard > 1 => self.loses_lone_cut(roster, *other).await,
                 _ => heard * odds < missed.len(),
