@@ -41,6 +41,15 @@ In `cluster/tests/simulated/slowness.rs`, `a_starved_node_that_keeps_another_wai
 
 Such a node loses its mount, or with `--rejoin` has a takeover, and another each time that it has held the others up for 12 s more. `--fence-after` raises that time. Each call that is not answered on the spot costs an entry in a tree.
 
+## Two gaps
+
+| Gap | Rule | Test in `slowness.rs` |
+|---|---|---|
+| A tester (a model) ran one node of three for 4 ms in each 0.24 s. Each hand-over took 1 s, so no debt was overdue, but a caller sat through dozens: 45 to 55 s. It now takes 16 s. | A stall of 0.2 s counts if anything is owed at either end of it. Its length stands for the node's lateness, since a steady pace states too little. | `so_does_one_that_hardly_runs_and_is_always_owing_something` |
+| Three starved nodes were a strain, even among many punctual ones. | If at most a quarter of the members are late, of a sample of 64, those are compared with the rest. A suspect that still beats is no excuse for another's debts. | `so_do_the_nodes_of_a_starved_machine_among_many_that_are_punctual` |
+
+The price is that a busy node now goes if it alone loses over half of its time in such stalls, though each of its answers comes within 1.5 s. A node with debts looks at them five times a second.
+
 ## What is left
 
-Three or more starved nodes are a strain, and keep their locks. To let a larger share go would fence the weakest racks of an overloaded farm.
+A larger share of starved nodes is a strain, and they keep their locks. To let them go would fence the weakest racks of an overloaded farm. Three of eight are such a share (`nor_if_others_are_starved_too`).

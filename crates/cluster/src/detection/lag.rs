@@ -25,6 +25,9 @@ const PATIENCE: u32 = 4;
 /// It takes at least this many late heartbeats in a row. One long wait may be a failover, and is for `silence`.
 const LATE_BEATS_MIN: u32 = 3;
 
+/// A node whose timer of one tick takes so many has stood still.
+const TICKS_OF_A_STALL: u32 = 4;
+
 /// One observer's record of one member's pace.
 #[derive(Default)]
 pub(crate) struct Lag {
@@ -72,29 +75,41 @@ fn step_max(timing: &Timing) -> Duration {
 pub(crate) async fn give_way_when_starved(me: Rc<Registrant>) {
     // For so long a dark machine may keep others waiting.
     let (timing, due) = (&me.timing, me.timing.fence_after / 2);
-    let is_overdue = || me.debts.oldest().is_some_and(|since| since.elapsed() >= due);
-    let (mut length, delay) = (Duration::ZERO, Fading::default());
+    let owed_for = || me.debts.oldest().map_or(Duration::ZERO, |since| since.elapsed());
+    let (mut length, delay, stall) = (Duration::ZERO, Fading::default(), timing.tick() * TICKS_OF_A_STALL);
     while length < timing.fence_after * PATIENCE {
-        if length.is_zero() && !is_overdue() {
+        if length.is_zero() && owed_for() < stall {
             if me.debts.oldest().is_none() {
                 me.debts.until_incurred().await;
             }
-            sleep(due.saturating_sub(me.debts.oldest().map_or(Duration::ZERO, |it| it.elapsed()))).await;
+            sleep(stall.saturating_sub(owed_for())).await;
             continue;
         }
-        let began = now();
+        let (began, was_owing) = (now(), me.debts.oldest().is_some());
         sleep(timing.tick()).await;
-        delay.update(|worst| worst.max(began.elapsed().saturating_sub(timing.tick()).as_secs_f64()));
-        let is_starved = is_overdue() && delay.get() >= timing.tick().as_secs_f64();
-        let lags = is_starved && me.look_for_strain().await.is_ok() && me.stands_out();
-        let (time, roster) = (began.elapsed().min(step_max(timing)), me.views.roster());
+        let slept = began.elapsed();
+        delay.update(|worst| worst.max(slept.saturating_sub(timing.tick()).as_secs_f64()));
+        // A caller may have to sit through dozens of hand-overs, of which none is overdue by itself.
+        let has_stalled_in_debt = slept >= stall && (was_owing || me.debts.oldest().is_some());
+        let is_starved =
+            has_stalled_in_debt || owed_for() >= due && delay.get() >= timing.tick().as_secs_f64();
+        let lags = is_starved && me.look_for_strain().await.is_ok() && me.stands_out(slept);
+        let time = began.elapsed().min(step_max(timing));
         if !lags {
             length = length.saturating_sub(time);
-        } else if roster.members().all(|(node, state)| state.is_trusted() || Some(node) == me.node.get()) {
-            // Otherwise what it owes may be waiting for a silent node.
+        } else if !is_another_silent(&me, due) {
+            // Otherwise what it owes may be waiting for that one.
             length += time;
         }
     }
     reached("a starved node gave way");
     me.stop(Stopped::Starved);
+}
+
+/// Whether another member is not trusted, unless it is a suspect that has written a heartbeat `within` so much time.
+fn is_another_silent(me: &Registrant, within: Duration) -> bool {
+    let beats = |node| me.first_sighting(node).is_some_and(|first| me.clock.age(first).working < within);
+    let roster = me.views.roster();
+    let mut others = roster.members().filter(|(node, _)| Some(*node) != me.node.get());
+    others.any(|(node, state)| !(state.is_trusted() || state.is_suspected() && beats(node)))
 }

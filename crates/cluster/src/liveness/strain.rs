@@ -30,6 +30,8 @@ use crate::{Result, Timing};
 
 /// So many must state it.
 const SEVERAL: usize = 3;
+/// If no more than one member in so many is late, that is their own trouble.
+const FEW_ONE_IN: usize = 4;
 /// A look reads so many neighbouring slots, and the suspects whose guardian this node is likeliest to become.
 const SAMPLED: usize = 64;
 const SUSPECTS_SAMPLED: usize = 8;
@@ -174,10 +176,21 @@ impl Registrant {
         self.strain.sightings.borrow().get(&node).is_some_and(|it| it.late >= least)
     }
 
-    /// Whether this node is far later than the rest. At most two can be.
-    pub fn stands_out(&self) -> bool {
+    /// Whether this node, whose last tick has taken `slept`, is far later than the rest. At most two can be, or a few more if all
+    /// the rest are punctual.
+    pub fn stands_out(&self, slept: Duration) -> bool {
+        let rest = if self.are_few_late() { Duration::ZERO } else { self.lateness_of_the_rest() };
         // Earlier releases state no more, however starved.
-        self.clock.to_state().min(LATENESS_MAX) >= far_more_than(&self.timing, self.lateness_of_the_rest())
+        self.clock.to_state().max(slept).min(LATENESS_MAX) >= far_more_than(&self.timing, rest)
+    }
+
+    /// Whether, with this node, at most a small share of the members are late. A sample counts as if it were all of them.
+    fn are_few_late(&self) -> bool {
+        let is_late = |it: &Sighting| it.late.mul_f64(remainder_after(it.last.elapsed())) >= self.timing.beat;
+        let sightings = self.strain.sightings.borrow();
+        let others = sightings.iter().filter(|(node, it)| Some(**node) != self.node.get() && is_late(it));
+        (SEVERAL..=self.views.roster().members().take(SAMPLED).count() / FEW_ONE_IN)
+            .contains(&(others.count() + 1))
     }
 
     /// The strain, or among too few for one, what the latest of the others has stated.

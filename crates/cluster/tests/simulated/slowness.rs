@@ -266,6 +266,45 @@ fn a_starved_node_that_keeps_another_waiting_gives_way() {
     });
 }
 
+/// It hands over within a second each time, and is at once asked again.
+#[test]
+fn so_does_one_that_hardly_runs_and_is_always_owing_something() {
+    simulate(12, async || {
+        let farm = start(1, pick(&[3, 4])).await;
+        let (host, starved) = (farm.host(1), farm.node(1));
+        let node = starved.clone();
+        host.spawn(async move {
+            loop {
+                let debt = node.owe(now());
+                sleep(ms(800)).await;
+                drop(debt);
+                sleep(ms(100)).await;
+            }
+        });
+        spawn(async move {
+            loop {
+                host.pause();
+                sleep(ms(200 + random() % 100)).await;
+                host.resume();
+                sleep(ms(4)).await;
+            }
+        });
+        until("it is gone", || farm.node(0).view().standing(starved.me()).is_none()).await;
+        assert_eq!(starved.why_stopped(), Some(Stopped::Starved));
+    });
+}
+
+#[test]
+fn so_do_the_nodes_of_a_starved_machine_among_many_that_are_punctual() {
+    simulate(8, async || {
+        let (farm, starved) = (Farm::start(16, 16).await, pick(&[3, 4]));
+        starve(&farm, 0..starved, pick(&[300, 600]));
+        sleep(ms(10_000)).await;
+        (0..starved).for_each(|index| keep_waiting(&farm, index, Channel::Update));
+        until("they are gone", || farm.members() == Vec::from_iter(starved..16)).await;
+    });
+}
+
 #[test]
 fn but_not_if_nobody_waits_or_only_for_an_advisory_lock() {
     simulate(8, async || {
