@@ -21,3 +21,5 @@ guardian asks for that count once a second, and fences it when the count has sto
 
 A node loses its mount if, for 18 s, the array serves others and does not answer it at all. That includes a node whose only working cable leads to a controller that is restarting. `--fence-after` raises that time.
 A node of an older release does not answer the question, and keeps its 90 s.
+
+To wait longer while the guardian has itself lost a controller was considered, and not built. A node that is cut off as a controller dies looks just the same, and must be recovered within 30 s.

@@ -22,3 +22,12 @@ A repair rebuilds the sector, and moves it if it still cannot be read (`format/s
 ## Cost
 
 A volume on which a sector has been moved has an incompatible feature. Read errors on the view for 45 s end every mount, even if no node dies meanwhile.
+
+## Why the members cannot mend the view
+
+| Idea | Why not |
+|---|---|
+| Write the head again from a member's copy. | Another may have written a later view, and acted on it, just before the sector failed. A swap cannot compare with what it cannot read, and a plain write would give two views one number. |
+| Go on for as long as nobody dies. | An owner must have seen the view within 180 ms before it acts for another node, so calls in shared directories could never be answered. |
+
+The members would have to agree on the last view without the disk, or keep two heads. Either is a new protocol.
