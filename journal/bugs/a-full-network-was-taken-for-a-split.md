@@ -55,7 +55,7 @@ The simulator now has such links (`sim::narrow`), and showed three causes. Each 
 3. Every node stepped back and cleared itself, again and again.
 
 A node is now *backed up* once calls or answers have been arriving for a second, with no gap as long (`peers/trickle.rs`). On a sound network they come at once, and across a cut never.
-It then replaces no connection, asks nobody again and does not step back. A judge that has been backed up waits while answers still come, for up to 20 s. And a link never has two calls under way.
+It then replaces no connection, asks nobody again and does not step back. A judge that has been backed up waits while answers still come, for up to 12 s. And a link never has two calls under way.
 
 | Simulated nodes lost | 500 kbit/s | 250 | 100 |
 |---|--:|--:|--:|
@@ -67,7 +67,8 @@ It then replaces no connection, asks nobody again and does not step back. A judg
 
 The twelve real nodes at 250 kbit/s lost none, in one run. The tests are `a_survey_on_narrow_links_evicts_nobody` and the two after it, in `surveys.rs`.
 
-**Cost.** Where calls trickle, the verdict on a real cut waits for them.
+**Cost.** Where calls trickle, the verdict on a real cut waits for them. A first limit of 20 s made the cut among 128 nodes above take 56 s, against 34. With 12 s, three seeds took 23 to 34 s, against 34 to 49.
+The last three rows of the table, and the real run, had the first limit. With the second, 24 seeds again lost nobody at 500 or 250 kbit/s.
 
 ## What is left
 

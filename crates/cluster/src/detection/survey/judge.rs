@@ -231,7 +231,7 @@ impl<'a> Judge<'a> {
         let answers_come = me.clock.age(self.evidence_since).working < me.timing.partition_after / 2;
         (peers.is_backed_up() || self.has_been_backed_up && answers_come)
             && reports.values().any(|report| !report.unheard.is_empty())
-            && me.clock.age(self.began).working < Timing::CAP
+            && me.clock.age(self.began).working < length_limit(self.node) * JUDGE_PATIENCE
     }
 
     /// Those who reach nobody that stays. Failing that it is one node, for a cut that lateness cannot explain, or that has lasted
