@@ -101,6 +101,13 @@ impl Arbiter {
         self.queues.values().flat_map(|queue| &queue.waiters).map(|waiter| waiter.node)
     }
 
+    /// The requests that wait, each key's in their order.
+    pub(crate) fn requests(&self) -> impl Iterator<Item = (NodeId, Message)> {
+        self.queues.iter().flat_map(|(key, queue)| {
+            queue.waiters.iter().map(|it| (it.node, Message::ToKeeper(*key, ToKeeper::Request(it.request))))
+        })
+    }
+
     pub(crate) fn receive(
         &mut self,
         replica: &mut Replica,

@@ -185,7 +185,12 @@ impl Keeper {
         if post.first_keeper(partition) != Some(post.me) {
             share.role = Role::NotFirst;
         } else if share.deciding().is_none() && !matches!(share.role, Role::TakingOver { .. }) {
-            share.role = Role::TakingOver { backlog: Vec::new(), awaited: Awaited::All(Vec::new()) };
+            // They will all come again, but in an order that may put the same node last each time.
+            let backlog = match &share.role {
+                Role::First(arbiter) => arbiter.requests().collect(),
+                _ => Vec::new(),
+            };
+            share.role = Role::TakingOver { backlog, awaited: Awaited::All(Vec::new()) };
             self.due.push_back(partition);
         }
     }
