@@ -13,6 +13,7 @@
 //! 5. A hand-over lets the reservation end first, and makes no new one. Second tries wait for the successor, which the tables tell of them.
 //! 6. Whoever has lost a name on his way to another rename leaves the queue. See `losers`.
 //! 7. A rename whose followers are slow passes the turn on, once they have all pledged.
+//! 8. A first try that has waited for the turn in vain asks for pledges once more. A refusal lasts for one rename, and the queue for many.
 //!
 //! A second try that fails in the kernel ends without a request. So a reservation also ends after a lookup whose answer fails the rename,
 //! or when its thread has long been quiet and no slow call can be the reason. That is a guess. A wrong one costs time, or the rename says `ESTALE` and has changed nothing.
@@ -206,21 +207,26 @@ impl Turns {
 }
 
 impl Adapter {
-    /// Rule 1, for a `RENAME` between these `names`.
+    /// Rule 1, for a `RENAME` between these `names`. `None` by rule 8, unless it has been here before.
     pub(in crate::calls) async fn turn_for(
         &self,
         names: [&Name; 2],
         how: Rename,
         request: &Request,
-    ) -> Result<Turn, Errno> {
+        has_waited: bool,
+    ) -> Result<Option<Turn>, Errno> {
         let wait = |patience| self.turn_unless(patience, || self.is_past_turns(request));
         let is_excused = self.is_excused(request.header.thread, names);
         let turn = match self.turns.claim(request.header.thread) {
             Some(turn) => Some(turn),
             None if self.retries.is_retrying(request) && !is_excused => wait(UNSURE).await?,
-            None => timeout(FIRST_TRY_MAX, wait(BRIEFLY)).await.unwrap_or(Ok(None))?,
+            None if has_waited => timeout(BRIEFLY, wait(BRIEFLY)).await.unwrap_or(Ok(None))?,
+            None => match timeout(FIRST_TRY_MAX, wait(BRIEFLY)).await {
+                Ok(turn) => turn?,
+                Err(_) => return Ok(None),
+            },
         };
-        turn.ok_or_else(|| {
+        turn.map(Some).ok_or_else(|| {
             if self.is_past_turns(request) {
                 return if self.is_serving() { Errno::INTR } else { Errno::NOTCONN };
             }
