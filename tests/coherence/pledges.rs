@@ -129,6 +129,28 @@ fn a_move_whose_follower_is_slow_passes_the_turn_on() {
     farm.finish();
 }
 
+#[test]
+fn a_move_that_is_refused_only_for_a_moment_does_not_wait_for_the_turn() {
+    let farm = Farm::new(4);
+    farm.shell("mkdir -p 2/slow/old 3/quick/old");
+    let open = File::open(farm.path(3, "quick/old")).unwrap();
+    [2, 3].iter().for_each(|node| farm.node(*node).set_failpoints("fs.pledge.giving skip"));
+    farm.node(0).set_failpoints("fuse.rename.made hold");
+    farm.node(1).set_failpoints("fuse.turn.needed hold");
+    let has_passed = thread::scope(|scope| {
+        start(scope, &farm, 0, "slow/old", "slow/new");
+        farm.node(0).wait_for_failpoint("fuse.rename.made");
+        let mover = start(scope, &farm, 1, "quick/old", "quick/new");
+        farm.node(1).wait_for_failpoint("fuse.turn.needed");
+        [3, 1].iter().for_each(|node| farm.node(*node).set_failpoints(""));
+        passes(&farm, 4, &mover)
+    });
+    assert!(has_passed, "it has waited");
+    assert_eq!(path_of(&open), farm.path(3, "quick/new"));
+    drop(open);
+    farm.finish();
+}
+
 /// Has node 0 keep the turn, and a second try of node 1's lose `old/second` while it waits for that. Node 2 makes all, and never pledges.
 fn lose_in_the_queue<T>(make: &str, then: impl FnOnce(&Farm) -> T) -> Result<(), Errno> {
     let farm = Farm::new(3);

@@ -1,5 +1,6 @@
 //! What a join, a leave or a death may and may not hold up.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use allmend_cluster::Standing;
@@ -237,5 +238,34 @@ fn the_death_of_three_keepers_holds_up_no_lock_that_they_never_held() {
             sleep(ms(10_000)).await;
             assert!(handoffs.is_finished(), "untouched locks wait for the replays");
         });
+    });
+}
+
+#[test]
+fn a_queue_keeps_its_order_while_its_first_keeper_stays() {
+    story(8, async |_, nodes| {
+        let (holder, leaver) = (&nodes[0], &nodes[7]);
+        let mut queues = Vec::new();
+        for id in 0..30 {
+            let (held, before) = (holder.lock(key(id), Exclusive).await, leaver.locks.stats().queues);
+            let served = Rc::new(RefCell::new(Vec::new()));
+            let mut waiters = Vec::new();
+            for place in 0..6 {
+                let served = served.clone();
+                waiters.push(nodes[1 + (place + id as usize) % 6].run(async move |node| {
+                    let _guard = node.locks.lock(key(id), Exclusive).await.unwrap();
+                    served.borrow_mut().push(place);
+                }));
+                sleep(ms(20)).await;
+            }
+            queues.push((held, waiters, served, leaver.locks.stats().queues == before));
+        }
+        leaver.leave().await;
+        sleep(ms(1000)).await;
+        for (held, waiters, served, has_stayed) in queues {
+            holder.host.enter(|| drop(held));
+            join_all(waiters).await;
+            assert!(!has_stayed || served.borrow().is_sorted(), "{served:?}");
+        }
     });
 }

@@ -215,6 +215,7 @@ impl Adapter {
         request: &Request,
         has_waited: bool,
     ) -> Result<Option<Turn>, Errno> {
+        failpoint("fuse.turn.needed").await;
         let wait = |patience| self.turn_unless(patience, || self.is_past_turns(request));
         let is_excused = self.is_excused(request.header.thread, names);
         let turn = match self.turns.claim(request.header.thread) {
