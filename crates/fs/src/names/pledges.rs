@@ -70,11 +70,7 @@ pub(super) struct Pledges {
 pub struct Turn {
     _guard: Guard,
     _share: Rc<()>,
-    at: Instant,
-    what: RefCell<String>,
 }
-impl Turn { pub fn note(&self, what: &str) { self.what.borrow_mut().push_str(&format!(" {what}@{}", self.at.elapsed().as_millis())) } }
-impl Drop for Turn { fn drop(&mut self) { tracing::info!("TRIAL hold {}{}", self.at.elapsed().as_millis(), self.what.borrow()); } }
 
 /// The nodes that have pledged to follow one rename of this node's. Their pledges end when this is dropped.
 #[derive(Default)]
@@ -108,9 +104,9 @@ impl Fs {
         let outlast_pledges = || join_all(pledges.given.borrow().clone());
         loop {
             let guard = self.queue_for_turn().await?;
-            let turn = Turn { _guard: guard, _share: pledges.turns.clone(), at: now(), what: Default::default() };
+            let turn = Turn { _guard: guard, _share: pledges.turns.clone() };
             if timeout(patience, outlast_pledges()).await.is_ok() {
-                turn.note("free"); return Ok(turn);
+                return Ok(turn);
             }
             reached("a node passed the turn on, since it had given a pledge");
             let outlasting = outlast_pledges();
@@ -128,9 +124,7 @@ impl Fs {
             queued_at.set(now());
         }
         let is_newcomer = queued_at.get().elapsed() > PLACE_KEPT_FOR;
-        let t = now();
         let guard = self.take_lock(key, Mode::Exclusive).await?;
- tracing::info!("TRIAL granted-{} {}", if is_newcomer && guard.is_wanted() {"back"} else {"kept"}, t.elapsed().as_millis());
         queued_at.set(now());
         if !(is_newcomer && guard.is_wanted()) {
             return Ok(guard);
@@ -169,8 +163,7 @@ impl Fs {
             let ask = async |node| self.ask_for_pledge(node, followers, file).await.ok_or(());
             try_join_all(nodes.into_iter().map(ask)).await.ok()
         };
-        let t = now(); let r = timeout(GATHERING_MAX, gather).await; tracing::info!("TRIAL gather-{} {}", match r {Ok(Some(_))=>"ok",Ok(None)=>"refused",_=>"slow"}, t.elapsed().as_millis());
-        matches!(r, Ok(Some(_)))
+        matches!(timeout(GATHERING_MAX, gather).await, Ok(Some(_)))
     }
 
     /// False if `node` would refuse a pledge for `dir` now.
@@ -213,8 +206,7 @@ impl Fs {
 
     /// [`Fs::gather_pledges`], for the call of `asker` that has this `serial` number.
     pub(super) async fn have_pledges_gathered(&self, (asker, serial): (NodeId, u64), file: FileId) -> bool {
-        let r = timeout(GATHERING_MAX, self.ask(asker, GATHER, &(serial, file))).await; if r.is_err() { tracing::info!("TRIAL owner-slow 0"); }
-        matches!(r, Ok(Ok(true)))
+        matches!(timeout(GATHERING_MAX, self.ask(asker, GATHER, &(serial, file))).await, Ok(Ok(true)))
     }
 
     /// Tells `news` to `followers`, and waits for those that have pledged. False if any was silent.
@@ -257,7 +249,7 @@ impl Fs {
             self.note_intention(mover, file);
         }
         if Rc::strong_count(&pledges.turns) > 1 || self.own_renames().iter().any(|it| it.may_wait()) {
-            tracing::info!("TRIAL refuse-{} 0", if Rc::strong_count(&pledges.turns) > 1 {"turn"} else {"own"});
+            reached("a node refused a pledge");
             return Word::Refused;
         }
         let Some(serial) = serial else { return Word::Given };

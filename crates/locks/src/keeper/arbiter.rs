@@ -220,7 +220,7 @@ impl Lock<'_> {
         }
         let waiter = Waiter { node, request, stalled: false, is_overdue: false, passed: 0 };
         match self.queue.waiters.iter().position(|waiter| waiter.node == node) {
-            None => { if self.key.id == 0 && self.key.born.is_none() { tracing::info!("TRIAL join-{} {} {node}", self.key.space, self.queue.waiters.len()); } self.queue.join(waiter) }
+            None => self.queue.join(waiter),
             Some(place) if self.queue.waiters[place].request.ticket < request.ticket => {
                 self.queue.waiters[place] = waiter;
             }

@@ -351,7 +351,7 @@ impl Keeper {
         let (true, Role::TakingOver { backlog, .. }) = (in_use, &mut share.role) else { return };
         let backlog = std::mem::take(backlog);
         share.role = Role::First(Arbiter::new(post, epoch));
-        post.stats.takeovers += 1; tracing::info!("TRIAL takeover 0 p{}", partition.0);
+        post.stats.takeovers += 1;
         self.to_audit.insert(partition);
         backlog.into_iter().for_each(|(from, message)| self.receive(post, from, partition, message));
     }

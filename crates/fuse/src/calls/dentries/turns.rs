@@ -295,7 +295,6 @@ impl Adapter {
         if thread == 0 || self.interrupts.is_abandoned(request) {
             return;
         }
-        tracing::info!("TRIAL back-{:?} 0 t{thread}", request.opcode().unwrap());
         make_room(&mut self.turns.sent_back.borrow_mut(), |(since, ..)| *since);
         let way = aim.as_ref().and_then(|(source, goal)| self.way_of(source, goal.as_ref().map(|it| &it.0)));
         self.turns.sent_back.borrow_mut().insert(thread, (now(), aim, way.map(Rc::new)));
@@ -338,10 +337,7 @@ impl Adapter {
         {
             failpoint("fuse.turn.second_try").await;
             let patience = if opcode == Getattr { PATIENTLY } else { RELUCTANTLY };
-            let (t, k) = (now(), aim.as_ref().map_or("?".into(), |it| String::from_utf8_lossy(&it.0.1).into_owned()));
-            tracing::info!("TRIAL enter 0 {k} t{thread} {opcode:?}");
             self.wait_and_reserve(request, aim, way.as_deref(), patience).await;
-            tracing::info!("TRIAL queue-{} {} {k} t{thread}", if losers.include(thread) {"lost"} else if self.turns.is_reserved_for(thread) {"got"} else {"quit"}, t.elapsed().as_millis());
         }
         if !is_on_its_way || !losers.may_be_walking(thread) {
             self.turns.sent_back.borrow_mut().remove(&thread);
@@ -357,7 +353,6 @@ impl Adapter {
         let answer = self.carry_out_now(opcode, request).await;
         if let Some(reservation) = reservation {
             reservation.answers.update(|count| count + 1);
- if let Some(t) = reservation.turn.take() { t.note(&format!("{opcode:?}{}", if is_absence(&answer) {"-"} else if answer.is_err() {"!"} else {""})); reservation.turn.set(Some(t)); }
             let quiet = name.as_ref().map_or(QUIET_MAX, |name| reservation.quiet_after(name, &answer));
             // A caller that is answered soon after a signal is not known to have been killed.
             let limit = if self.interrupts.was_signalled(request) { QUIET_IF_ABSENT } else { QUIET_MAX };
@@ -420,7 +415,7 @@ impl Adapter {
     }
 
     fn reserve(&self, thread: u32, aim: Option<Aim>, turn: Turn) {
-        turn.note(&format!("reserved:{}", aim.as_ref().map_or("?".into(), |it| String::from_utf8_lossy(&it.0.1).into_owned())));
+        reached("the turn was reserved for a second try");
         let (requests, answers) = Default::default();
         let reservation = Rc::new(Reservation {
             thread,
