@@ -39,6 +39,9 @@ const GATHERING_MAX: Duration = Duration::from_millis(250);
 /// How long a node keeps the turn from the others while it waits for its pledges, at first. That doubles with each try.
 const PLEDGES_PATIENCE: Duration = Duration::from_secs(1);
 
+/// It waits in any case until a pledge is this old. In a busy cluster many renames take seconds, and the queue far longer.
+const PLEDGE_YOUNG_FOR: Duration = Duration::from_secs(5);
+
 /// For so long after a node has queued for the turn, its further callers may use that place. A second try needs its first's.
 const PLACE_KEPT_FOR: Duration = Duration::from_millis(500);
 
@@ -58,8 +61,8 @@ pub(super) struct Pledges {
     last_serial: Cell<u64>,
     /// Those that are at an owner, by the serial numbers of their calls.
     forwarded: RefCell<BTreeMap<u64, Weak<Followers>>>,
-    /// The end of each that this node has given.
-    given: RefCell<Vec<Shared<Task<()>>>>,
+    /// When this node gave each of its own, and the end of that.
+    given: RefCell<Vec<(Instant, Shared<Task<()>>)>>,
     /// When this node took its place in the queue for the turn.
     queued_at: Cell<Instant>,
     /// Each [`Turn`] has a share.
@@ -101,17 +104,19 @@ impl Fs {
     #[allmend_env::boxed]
     pub async fn turn_to_move(&self) -> Result<Turn> {
         let (pledges, mut patience) = (&self.directories.pledges, PLEDGES_PATIENCE);
-        let outlast_pledges = || join_all(pledges.given.borrow().clone());
         loop {
             let guard = self.queue_for_turn().await?;
             let turn = Turn { _guard: guard, _share: pledges.turns.clone() };
-            if timeout(patience, outlast_pledges()).await.is_ok() {
+            let given = pledges.given.borrow().clone();
+            let outlast = |(since, end): (Instant, _)| {
+                timeout(patience.max(PLEDGE_YOUNG_FOR.saturating_sub(since.elapsed())), end)
+            };
+            if try_join_all(given.iter().cloned().map(outlast)).await.is_ok() {
                 return Ok(turn);
             }
             reached("a node passed the turn on, since it had given a pledge");
-            let outlasting = outlast_pledges();
             drop(turn);
-            outlasting.await;
+            join_all(given.into_iter().map(|(_, end)| end)).await;
             patience = patience.saturating_mul(2);
         }
     }
@@ -262,8 +267,8 @@ impl Fs {
             }
         });
         let mut given = pledges.given.borrow_mut();
-        given.retain(|end| end.clone().now_or_never().is_none());
-        given.push(end.shared());
+        given.retain(|(_, end)| end.clone().now_or_never().is_none());
+        given.push((now(), end.shared()));
         Word::Given
     }
 
