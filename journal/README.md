@@ -165,6 +165,8 @@ One file for each: the problem, the options with their figures, and the wrong gu
 ## Checks
 
 - [the-list-of-wrong-answers](checks/the-list-of-wrong-answers.md): how each known way to lose data, answer wrongly or gain a right has ended.
+- [every find and known bug](checks/every-find-and-known-bug.md): which are fixed, tried, without a fix or not reached, and what their reproducers show.
+- [contradictions and weaker promises](checks/contradictions-and-weaker-promises.md): what became of those that the documents of 0.2.0 had.
 - [an hour on separate machines](checks/an-hour-on-separate-machines.md): 178 faults under the brief's load, and 256 and 1,024 nodes that evict nobody.
 - [an hour on a starved machine](checks/an-hour-on-a-starved-machine.md): the same load on a quarter of the cores that it needs.
 - [where-the-time-goes](checks/where-the-time-goes.md): `farm` on 64 machines beside its limit, from 64 to 1,024 nodes.
@@ -210,12 +212,16 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [hunting-for-chance-in-the-guests](checks/hunting-for-chance-in-the-guests.md): what varies under a clock of instructions, and how to force it.
 - [A record of requests at `0ffce882`](checks/a-record-of-requests-at-0ffce882.md)
 - [A record of requests at `2d18e68b`](checks/a-record-of-requests-at-2d18e68b.md)
+- [A record of requests at `23b594c7`](checks/a-record-of-requests-at-23b594c7.md)
 - [The fixes of takeovers, at badc745c](checks/a-tester-on-the-fixes-of-takeovers.md)
 - [Cached reads, mappings and programs at `0ffce882`](checks/cached-reads-and-programs-at-0ffce882.md)
 - [Upgrades and the operator's tools at `0ffce882`](checks/upgrades-and-tools-at-0ffce882.md)
 - [Upgrades and the operator's tools at `2d18e68b`](checks/upgrades-and-tools-at-2d18e68b.md)
+- [Upgrades and the operator's tools at `23b594c7`](checks/upgrades-and-tools-at-23b594c7.md)
 - [Linux's own clients, and real programs, at `2d18e68b`](checks/clients-and-programs-at-2d18e68b.md)
+- [Linux's own clients, and real programs, at `23b594c7`](checks/clients-and-programs-at-23b594c7.md)
 - [A tester on the fixes at `03adc536`](checks/a-tester-on-the-fixes-at-03adc536.md)
+- [A tester on the fixes at `15f29581`](checks/a-tester-on-the-fixes-at-15f29581.md)
 - [The fixes of the watchdog and of the gateways, after `2d18e68b`](checks/a-tester-on-the-watchdog-and-the-gateways.md)
 - [A tester on old SMB handles, at `1492e634`](checks/a-tester-on-old-smb-handles.md)
 - [Where the time goes, on one LUN](checks/where-the-time-goes-on-one-lun.md)
@@ -251,6 +257,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Half a login stopped every fence on LIO](bugs/half-a-login-stopped-every-fence.md)
 - [A long read saw half of a write](bugs/a-long-read-sees-half-a-write.md)
 - [A cached read ends short before its error](bugs/a-cached-read-ends-short-before-an-error.md)
+- [A populated mapping never returns at a damaged block](bugs/a-populated-mapping-never-returns-at-damage.md)
 - [A write that succeeded was seen torn](bugs/a-finished-write-was-seen-torn.md)
 - [A create never returned after a takeover](bugs/a-create-spun-after-a-takeover.md)
 - [The turn of renames jammed](bugs/the-turn-of-renames-jammed.md)
@@ -281,6 +288,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A failover that held a node several times got it fenced](bugs/repeated-holds-are-taken-for-lag.md)
 - [An SMB client outlived its lock](bugs/an-smb-client-outlived-its-lock.md)
 - [Linux's SMB client unlocks too soon](bugs/linuxs-smb-client-unlocks-too-soon.md)
+- [An NFS client puts old bytes back](bugs/an-nfs-client-puts-old-bytes-back.md)
 - [Samba deleted a newer file](bugs/samba-deleted-a-newer-file.md)
 - [`mkfs --force` wiped a mounted volume, and `fsck` fenced its nodes](bugs/tools-take-a-mounted-volume.md)
 - [One unreadable coordinating sector stopped every mount, recovery or repair](bugs/unreadable-sector-stops-mounts-and-repair.md)
@@ -296,6 +304,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A job that reads its own file by sendfile is barred](bugs/sendfile-barred-its-job.md)
 - [A file's handle is stale after another client has lost a lock in it](bugs/a-handle-is-stale-beside-a-lost-lock.md)
 - [A takeover with many open files stopped every call for tens of seconds](bugs/a-takeover-of-many-files-was-slow.md)
+- [A successor caught up on one directory, and not on those above it](bugs/a-successor-caught-up-on-one-directory-only.md)
 - [A dead node's thread cleared a page that its successor had filled](bugs/a-dead-nodes-thread-cleared-a-page.md)
 - [A full thin disk lost stores to space that was set aside](bugs/a-thin-disk-lost-stores-to-allocated-space.md)
 - [Ganesha keeps a moved directory's old parent](bugs/ganesha-keeps-old-parents.md)
@@ -419,6 +428,9 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [With two controllers, a full link saved nothing](bugs/a-full-link-saved-nothing.md)
 - [A full ledger never saw its spared files](bugs/a-full-ledger-never-saw-its-spared-files.md)
 - [A file had two NFS handles](bugs/a-file-had-two-nfs-handles.md)
+- [An SMB listing ended early](bugs/an-smb-listing-ended-early.md)
+- [Over SMB, a linked directory hides that two files are one](bugs/a-linked-directory-hides-that-two-files-are-one.md)
+- [A time that lay ahead hid changes over NFS](bugs/a-time-ahead-hid-changes-over-nfs.md)
 - [A look into `/proc` that failed passed for an answer](bugs/a-failed-look-passed-for-an-answer.md)
 - [A shortage passed for a mount that is out of reach](bugs/a-shortage-passed-for-a-mount-out-of-reach.md)
 - [A disabled portal hid a missing secret](bugs/a-disabled-portal-hid-a-missing-secret.md)
@@ -492,6 +504,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A successor or a waiting call missed what only memory had](bugs/what-a-successor-did-not-know.md)
 - [An early fence failed jobs that a plain mount would have kept](bugs/an-early-fence-cost-jobs.md)
 - [A successor gave up over what would have passed](bugs/a-successor-gave-up-too-soon.md)
+- [A read error at a takeover ended the mount](bugs/a-read-error-at-a-takeover-ended-the-mount.md)
 - [A reload of all nodes lost the locks of the last](bugs/a-reload-of-all-lost-locks.md)
 - [A node's new process forgot for whom it was sparing deleted files](bugs/a-new-process-forgot-whom-it-spared-for.md)
 - [Every successor panicked over a descriptor that it was to discard](bugs/every-successor-panicked.md)

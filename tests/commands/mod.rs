@@ -12,7 +12,7 @@ mod measuring;
 mod mounting;
 mod other_target;
 mod quotas;
-mod scrub;
+pub mod scrub;
 mod snapshots;
 mod status;
 mod torture;
