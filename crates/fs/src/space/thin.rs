@@ -187,7 +187,7 @@ impl Allocator {
         is_full
     }
 
-    /// True if it has more to free, or soon may. It also returns if nobody has said for a while that the disk is full.
+    /// True if it has much more to free, or soon may. It also returns if nobody has said for a while that the disk is full.
     async fn unmap_what_is_free(&self) -> bool {
         self.hear_that_disk_is_full();
         let is_wanted = || self.is_room_wanted() && self.background_turn().is_some();
@@ -196,17 +196,19 @@ impl Allocator {
             env::sleep(RETRY_PAUSE).await;
         }
         let (rounds, spared) = (&self.pool.full_elsewhere.unmap_rounds, &self.orphans.spared);
-        let had_garbage = spared.blocks() > 0 && self.are_all_back();
+        // A trickle of small deletions must not keep the trash from giving way.
+        let has_much_garbage = || spared.blocks() >= MUCH_SPARED_BLOCKS && self.are_all_back();
+        let had_much_garbage = has_much_garbage();
         let enough = rounds.get() + UNMAP_ROUNDS;
         while rounds.get() < enough && is_wanted() {
             env::sleep(RETRY_PAUSE).await;
         }
+        let frees_much = had_much_garbage || has_much_garbage();
         if spared.blocks() > 0 && self.are_all_back() {
             self.sacrifice(Sacrifice::All);
             self.free_all().await;
-            return true;
         }
-        had_garbage || self.awaits_prompt_successor(MUCH_SPARED_BLOCKS, spared.reopened_by())
+        frees_much || self.awaits_prompt_successor(MUCH_SPARED_BLOCKS, spared.reopened_by())
     }
 
     /// Takes a write out of the disk's cache, if its `error` was that the disk is full. Nothing in `extent` may count as

@@ -272,6 +272,35 @@ fn nor_when_a_writer_needs_their_storage() {
 }
 
 #[test]
+fn but_a_trickle_of_small_deletions_keeps_no_writer_from_it() {
+    on_volume(64 << 30, async |rig| {
+        let (writer, doomed) = (rig.mount().await, rig.mount_with(rejoining(false)).await);
+        writer.run(async |fs| trash_a_shot(fs).await).await;
+        let make = doomed.run(async |fs| {
+            for name in 0..500 {
+                put(fs, fs.root(), &name.to_string(), &[1; 4096]).await.unwrap();
+            }
+        });
+        make.await;
+        sleep(SWEPT).await;
+        rig.kill(&doomed);
+        succeed(rig, &doomed).await;
+        sleep(SWEPT).await;
+        rig.disk.set_backing_bytes(rig.disk.mapped_bytes() + 10 * MIB);
+        let clean = writer.run(async |fs| {
+            for name in 0..500 {
+                fs.unlink(fs.root(), name.to_string().as_bytes()).await.unwrap();
+                sleep(Duration::from_millis(100)).await;
+            }
+        });
+        let began = allmend_env::now();
+        writer.run(async |fs| put(fs, fs.root(), "next", &vec![2; 20 << 20]).await.unwrap()).await;
+        assert!(began.elapsed() < Duration::from_secs(30), "{:?}", began.elapsed());
+        clean.await;
+    });
+}
+
+#[test]
 fn nor_if_no_successor_comes() {
     allmend_env::known_bug("the-trash-went-for-spared-files", "successor: false", || {
         write_into_the_space_of_spared_files(false, false, false);
