@@ -285,18 +285,19 @@ fn but_a_trickle_of_small_deletions_keeps_no_writer_from_it() {
         sleep(SWEPT).await;
         rig.kill(&doomed);
         succeed(rig, &doomed).await;
-        sleep(SWEPT).await;
-        rig.disk.set_backing_bytes(rig.disk.mapped_bytes() + 10 * MIB);
         let clean = writer.run(async |fs| {
             for name in 0..500 {
                 fs.unlink(fs.root(), name.to_string().as_bytes()).await.unwrap();
                 sleep(Duration::from_millis(100)).await;
             }
         });
+        sleep(SWEPT).await;
+        rig.disk.set_backing_bytes(rig.disk.mapped_bytes());
         let began = allmend_env::now();
-        writer.run(async |fs| put(fs, fs.root(), "next", &vec![2; 20 << 20]).await.unwrap()).await;
+        writer.run(async |fs| put(fs, fs.root(), "next", &vec![2; 25 << 20]).await.unwrap()).await;
         assert!(began.elapsed() < Duration::from_secs(30), "{:?}", began.elapsed());
         clean.await;
+        assert_eq!(writer.run(async |fs| listed(fs, &Root, "show").await).await, [""; 0]);
     });
 }
 
