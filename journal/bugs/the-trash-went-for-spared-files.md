@@ -20,7 +20,7 @@ While somebody is awaited, the trash goes first as before. But if a node spares 
 
 - **On a full volume,** much is 1% of it. Meanwhile the node reports a wait to each round of calling in space, so no call is refused and none turns to the trash (`space/spared.rs`).
 - **On a thin disk** it is 16 MiB. A member that is asked to unmap what is free first adopts what it should, and says whether it will free more. If so the call tries again (`space/thin.rs`).
-  At first any garbage counted as more. A tester (a model) removed 40 small files a second, and a writer waited for 65 s. `but_a_trickle_of_small_deletions_keeps_no_writer_from_it` makes such a load, but passed without the fix too.
+  At first any garbage counted as more. A tester (a model) removed 40 small files a second, and a writer waited for 65 s. `but_a_trickle_of_small_deletions_keeps_no_writer_from_it` makes such a load, but passed without the fix too. His script now waited 24 s, in a development build on a busy machine, against 13 s before any of this.
 
 | Built first | Why it was taken out |
 |---|---|
