@@ -367,6 +367,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [On a slow LIO, healthy nodes ended each other's sessions](bugs/healthy-nodes-struck-each-other-on-lio.md)
 - [A node whose turns came 0.6 s apart never beat again](bugs/a-slow-node-never-beat-again.md)
 - [A node's own stall cost it its path, and then its place](bugs/a-stall-cost-a-node-its-path.md)
+- [A request that had to wait was refused, and asked again at once](bugs/a-refused-request-asked-again-for-ever.md)
 - [The row of a creator that was silent at the wrong moment stayed for good](bugs/a-silent-creators-row-stayed-for-good.md)
 - [A short write passed for a whole one](bugs/a-short-write-passed-for-a-whole-one.md)
 - [A reset hung LIO of Linux 6.1](bugs/a-reset-hung-lio.md)

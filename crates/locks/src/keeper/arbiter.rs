@@ -428,7 +428,9 @@ impl Lock<'_> {
                 && holding.is_some_and(|holding| holding.level == Level::Exclusive)
         });
         if self.queue.sticky.is_some() {
-            return self.refuse(self.queue.sticky, |_, _| true);
+            // One that must wait for a silent node would only ask again at once.
+            let stays = |waiter: &Waiter| waiter.stalled && waiter.request.urge == Urge::Always;
+            return self.refuse(self.queue.sticky, |_, waiter| !stays(waiter));
         }
         let next = self.next_place().filter(|_| strongest == Some(Urge::IfIdle));
         // Readers go together, so one try does not make the lock busy for the others.
