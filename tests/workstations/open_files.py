@@ -12,12 +12,14 @@ from concurrent.futures import ThreadPoolExecutor
 from ctypes import c_uint64
 from functools import partial
 
-from clients import BareNfs, Nfs
+from clients import BareNfs, Nfs, words
 from publishing import name, node, put, refusal, server, shown
-from single_requests import DELETES_AT_CLOSE, SmbRequests
+from single_requests import DELETES_AT_CLOSE, CachingSmb, SmbRequests, locking
 
 ACCESS_DENIED, NOT_FOUND, COLLISION = 0xC0000022, 0xC0000034, 0xC0000035
-ALL_ABOUT_IT, ITS_SIZE, READ_AS_WINDOWS = 18, 20, 0x120089
+ITS_NUMBER, ALL_ABOUT_IT, ITS_SIZE, READ_AS_WINDOWS = 6, 18, 20, 0x120089
+NO_MORE_FILES, IO_DEVICE_ERROR = 0x80000006, 0xC0000185
+GETATTR, CHANGE_NUMBER = 9, 1 << 3
 
 
 def is_free(name, call=fcntl.flock, mode=fcntl.LOCK_EX):
@@ -104,8 +106,102 @@ def is_not_shown_what_a_job_has_replaced():
     assert client.read(linuxs) == client.read(others) == b"old"
 
 
+def is_not_shown_what_a_job_has_removed():
+    """Linux would give the old handle to a program that saves under that name."""
+    client = SmbRequests()
+    for remove in (os.unlink, lambda path: os.rename(path, node / "backup")):
+        put(scene="old")
+        linuxs, others = (client.begin("scene", rights)[0] for rights in (client.CHANGE, READ_AS_WINDOWS))
+        remove(node / "scene")
+        assert refusal(client.query, linuxs, ALL_ABOUT_IT) == hex(NOT_FOUND), "the name seems to exist"
+        client.query(others, ALL_ABOUT_IT)
+        assert client.read(linuxs) == b"old"
+        client.close(linuxs)
+        client.close(others)
+
+
+def is_not_shown_where_a_link_led():
+    """Samba's name for the handle is `v1/scene`, and the client's `latest/scene`."""
+    for version in ("v1", "v2"):
+        (node / version).mkdir()
+        put(**{f"{version}/scene": version, f"{version}/part": version})
+    (node / "latest").symlink_to("v1")
+    client = SmbRequests()
+    opened, moved = (client.begin(f"latest/{it}", client.READ)[0] for it in ("scene", "part"))
+    assert client.replace("latest/part", "latest/frame") == 0
+    for file in (opened, moved):
+        client.query(file, ALL_ABOUT_IT)
+    (node / "next").symlink_to("v2")
+    os.rename(node / "next", node / "latest")
+    assert refusal(client.query, opened, ALL_ABOUT_IT), "the name has the old file's attributes"
+    assert refusal(client.query, moved, ALL_ABOUT_IT) == hex(NOT_FOUND)
+    # To the client, a delete by another path is a stranger's.
+    deleted = client.begin("latest/part", client.READ)[0]
+    assert client.unlink("v2/part") == 0
+    assert refusal(client.query, deleted, ALL_ABOUT_IT) == hex(NOT_FOUND)
+    # Samba finds a name in any case, and the module does not.
+    client.query(client.begin("LATEST/SCENE", client.READ)[0], ALL_ABOUT_IT)
+
+
+def is_not_shown_it_by_another_name():
+    """Linux looks a name up through any handle of the file that had it."""
+    put(scene="old", part="new")
+    os.link(node / "scene", node / "backup")
+    client = SmbRequests()
+    old, backup = (client.begin(it, client.READ)[0] for it in ("scene", "backup"))
+    os.unlink(node / "scene")
+    assert refusal(client.query, old, ALL_ABOUT_IT) != hex(NOT_FOUND), "the backup seems to be gone"
+    os.rename(node / "part", node / "scene")
+    assert refusal(client.query, backup, ALL_ABOUT_IT), "the name has the old file's attributes"
+    client.close(old)
+    client.query(backup, ALL_ABOUT_IT)
+
+
+def saves_under_another_name():
+    """As `cp` does, which opens and empties the file, and gives up if its query then fails."""
+    client = SmbRequests()
+    put(scene="old")
+    viewed = client.begin("scene", client.READ)[0]
+    os.rename(node / "scene", node / "moved")
+    saved = client.begin("moved", client.CHANGE, how=client.EMPTY)[0]
+    for file in (viewed, saved):
+        client.query(file, ALL_ABOUT_IT)
+    client.write(saved, b"own")
+    client.close(saved)
+    put(scene="new")
+    save = partial(client.begin, "moved", client.CHANGE, how=client.EMPTY)
+    assert refusal(save) and shown() == {"moved": "own", "scene": "new"}
+    client.close(viewed)
+    save()
+
+
+def shows_a_directory_twice():
+    """Linux then makes up its own numbers, so `cp` takes one file for two."""
+    (node / "v1").mkdir()
+    (node / "latest").symlink_to("v1")
+    client = SmbRequests()
+    numbers = {client.query(client.begin(it, client.READ)[0], ITS_NUMBER) for it in ("v1", "latest")}
+    assert len(numbers) == 2, "both have one number"
+
+
+def filters_what_it_has_unlinked():
+    """As `(rm scene; filter >scene) <scene` does. Linux finds only the newer of two handles by their name."""
+    put(scene="old")
+    client = SmbRequests()
+    old = client.begin("scene", client.READ)[0]
+    assert client.unlink("scene") == 0
+    new = client.begin("scene", client.CHANGE, how=client.MAKE)[0]
+    client.write(new, client.read(old).upper())
+    client.close(new)
+    assert shown() == {"scene": "OLD"}
+    # By now a program may have got the old handle for the name.
+    assert refusal(client.read, old)
+    client.begin("scene", client.READ)
+    assert refusal(client.read, old)
+
+
 def rewrites_what_it_has_unlinked():
-    """As `(rm scene; filter >scene) <scene` does."""
+    """It goes on reading after the new version has been closed."""
     put(scene="old", part="")
     client = SmbRequests()
     old = client.begin("scene", client.READ)[0]
@@ -215,6 +311,65 @@ def shares_a_lock():
     assert not is_free("database", fcntl.lockf)
 
 
+def shares_a_whole_lock():
+    """Two programs read under a lock of all bytes, through one handle."""
+    put(database="rows")
+    client = SmbRequests()
+    file = client.begin("database", client.READ)[0]
+    for how in (client.SHARED, client.SHARED, client.UNLOCKED):
+        client.lock(file, how)
+    assert not is_free("database")
+    client.lock(file, client.UNLOCKED)
+    assert is_free("database")
+
+
+def sees_a_change_under_a_time_ahead():
+    """Linux's client keeps the bytes that it has while this number stays the same."""
+    client, ahead, numbers = BareNfs(), int(time.time()) + 3600, set()
+    for text in ("old", "new"):
+        put(plate=text)
+        os.utime(node / "plate", (ahead, ahead))
+        numbers.add(client.compound(client.at(client.open("plate")), words(GETATTR, 1, CHANGE_NUMBER)))
+        # The kernel's clock may tick as seldom as that.
+        time.sleep(0.02)
+    assert len(numbers) == 2
+
+
+def writes_its_old_page():
+    """While a viewer has the file open, Linux gives a new writer the page that it has, and sends all of it."""
+    put(scene="old old")
+    client = Nfs(server)
+    page = client.read(client.open("scene"))
+    put(scene="job job")
+    refusal(client.write, client.open("scene", writes=True), 0, b"own" + page[3:])
+    assert shown()["scene"].endswith("job"), "the old bytes are back"
+
+
+def list_on(client, directory):
+    """Asks for names until Samba refuses. Returns that refusal."""
+    while not (end := refusal(client.list, directory)):
+        pass
+    return end
+
+
+def lists_damage():
+    client = SmbRequests()
+    end = list_on(client, client.begin("shot", client.READ)[0])
+    assert end == hex(IO_DEVICE_ERROR), f"the listing seems whole: {end}"
+    assert list_on(client, client.begin("", client.READ)[0]) == hex(NO_MORE_FILES)
+
+
+def lists_across_a_cut():
+    """Linux takes any failure after the first reply for the end."""
+    put(**{f"frame{number}": "" for number in range(200)})
+    client = SmbRequests()
+    directory = client.begin("", client.READ)[0]
+    client.list(directory)
+    client.line.close()
+    client.connect()
+    assert not refusal(client.list, directory), "the listing has ended early"
+
+
 def reads_unopened():
     """Ganesha opens the file by itself for such reads, and tries to close it every second."""
     (node / "plate").write_bytes(b"7" * (1 << 20))
@@ -229,8 +384,53 @@ def reads_unopened():
     list(ThreadPoolExecutor(4).map(read, range(4)))
 
 
+def is_asked_for_its_writes():
+    """Linux 6.12 keeps a write in its cache past the unlock, and sends it at a break."""
+    socket.setdefaulttimeout(30)
+    client = CachingSmb()
+    for count, call in [(1, fcntl.lockf), (1 << 63, fcntl.flock)]:
+        put(counter="0")
+        file = client.open("counter")
+        client.lock(file, client.EXCLUSIVE, count)
+        client.lock(file, client.UNLOCKED, count)
+        assert not is_free("counter", call), "a job has overtaken the write"
+        assert client.next_break() == file
+        client.write(file, b"1")
+        assert not is_free("counter", call), "a job has overtaken the next write"
+        client.answer(file)
+        client.outcomes(1)
+        assert is_free("counter", call) and shown() == {"counter": "1"}
+        # A lock for reading ends at once, and a close ends any.
+        client.lock(file, client.SHARED, count)
+        client.lock(file, client.UNLOCKED, count)
+        assert is_free("counter", call)
+        client.lock(file, client.EXCLUSIVE, count)
+        client.lock(file, client.UNLOCKED, count)
+        client.close(file)
+        assert is_free("counter", call)
+        client.breaks.clear()
+
+
+def locks_again_at_once():
+    """Through the same handle, and through another. The cached write may come through either."""
+    socket.setdefaulttimeout(30)
+    put(counter="0")
+    client, stranger = CachingSmb(), SmbRequests()
+    first, second = client.open("counter"), client.open("counter")
+    client.lock(first, client.EXCLUSIVE)
+    client.write(second, b"1")
+    assert refusal(stranger.write, stranger.begin("counter", stranger.CHANGE)[0], b"7")
+    for file in (first, second):
+        client.lock(first, client.UNLOCKED)
+        client.send(client.header(client.LOCK) + locking(file, client.EXCLUSIVE))
+        assert client.next_break() == first
+        client.answer(first)
+        assert client.outcomes(2)[client.LOCK] == 0
+        assert not is_free("counter") and not is_free("counter", fcntl.lockf)
+
+
 def writes_after_its_unlock():
-    """Linux 6.12 keeps the write in its cache until then."""
+    """With `nolease`, Linux 6.12 does not show that it would answer a break."""
     put(counter="0")
     client = SmbRequests()
     file = client.begin("counter", client.CHANGE)[0]
@@ -243,8 +443,43 @@ def writes_after_its_unlock():
     assert shown() == {"counter": "7"}, "it has overwritten the job's work"
 
 
+def keeps_its_flock():
+    """Linux lets programs share a handle, and unlocks that when any of them closes the file. Each open queries it."""
+    put(counter="0")
+    client = SmbRequests()
+
+    def by(process, call, *arguments):
+        client.process = process
+        return refusal(call, file, *arguments)
+
+    file = client.begin("counter", client.CHANGE)[0]
+    for holder, other in [(0, 1), (1, 2)]:
+        for releaser in (holder, 9):
+            assert not by(holder, client.query, ALL_ABOUT_IT) and not by(other, client.query, ALL_ABOUT_IT)
+            assert not by(holder, client.lock, client.EXCLUSIVE)
+            assert by(other, client.lock, client.EXCLUSIVE)
+            by(other, client.lock, client.UNLOCKED)
+            assert not is_free("counter"), "a job has the lock too"
+            assert not by(releaser, client.lock, client.UNLOCKED) and is_free("counter")
+    # A shell opens the file, has `flock 9` lock it, and closes it.
+    assert not by(3, client.query, ALL_ABOUT_IT) and not by(4, client.lock, client.EXCLUSIVE)
+    assert not by(3, client.lock, client.UNLOCKED) and is_free("counter")
+
+
+def leaves_its_flock_to_an_heir():
+    """The child calls `fstat`, and is the last to close. Another program keeps the handle open."""
+    put(counter="0")
+    client = SmbRequests()
+    file = client.begin("counter", client.CHANGE)[0]
+    client.lock(file, client.EXCLUSIVE)
+    client.process += 1
+    client.query(file, ALL_ABOUT_IT)
+    refusal(client.lock, file, client.UNLOCKED)
+    assert is_free("counter"), "the lock has stayed"
+
+
 def loses_its_flock():
-    """Linux lets two programs share a handle, and unlocks that when the one without a lock closes the file."""
+    """The same by a client that trusts its cache, so that the second program's open sends nothing."""
     put(counter="0")
     client = SmbRequests()
     file = client.begin("counter", client.CHANGE)[0]
