@@ -40,3 +40,5 @@ A node no longer holds its watch clock for a second after a pause of its own of 
 
 A node that never runs for a whole round trip [still writes nothing](a-slow-node-never-beat-again.md#what-is-left), and is fenced. So the simulated crowd on processors that are 30 times too slow gains nothing:
 over nine seeds it lost 268 nodes, against 254. Neither the old epoch nor the old hold of the watch clock changes that (258 and 265).
+
+The unmount of 64 real nodes was not repeated.
