@@ -227,6 +227,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [The turns on the real LIO](checks/the-turns-on-the-real-lio.md)
 - [The runs after 2d18e68b](checks/runs-after-2d18e68b.md)
 - [The runs after 5d4ea73c](checks/runs-after-5d4ea73c.md)
+- [The hour of `torture` at 23b594c7](checks/the-hour-of-torture-at-23b594c7.md)
 - [Speeds at `01d1594c`](checks/speeds-at-01d1594c.md)
 
 ## Bugs

@@ -33,14 +33,27 @@ The turn was also held for whatever else a rename waits for. A tester (a model) 
 
 ## Fix
 
-[Pledges](../decisions/renames-go-by-pledges.md). In `torture`, 94% of the moves of directories now take no turn, and four minutes of the hour's command had no hang. The whole hour has not been run.
+[Pledges](../decisions/renames-go-by-pledges.md). In `torture`, 94% of the moves of directories now take no turn, and four minutes of the hour's command had no hang. The whole hour has not been run on a quiet machine.
+
+## Under overload
+
+On 20 busy cores [the hour was abandoned](../checks/the-hour-of-torture-at-23b594c7.md) after 21 minutes, and 41 renames had waited for over 30 s. The queue was long, and three things made it worse.
+
+| Cause | Fix | Test | Cost |
+|---|---|---|---|
+| A first keeper dropped its queues whenever another keeper of the partition changed. They were built again in the order in which the nodes heard of the view. So it was for every lock. | It carries the requests over, as the start of its takeover's backlog. | `a_queue_keeps_its_order_while_its_first_keeper_stays` | A request that is repeated during the takeover gets an answer that it still waits. |
+| A node that had reached the front waited a second for its pledges, and then went to the back. A busy cluster's renames take longer than that. | It waits in any case until each pledge is 5 s old. | `a_node_does_not_lose_its_place_for_a_pledge_of_a_few_seconds` | A rename that is stuck, or whose node has died, can hold up the queue for 4 s more. |
+| A refusal that lasted for one rename sent another through the whole queue. | A first try that has waited its 0.2 s for the turn asks for pledges once more. That saved 34 of 80 renames outside the ring, and 6 of the ring's 249. | `a_move_that_is_refused_only_for_a_moment_does_not_wait_for_the_turn` | One more round of questions, with the kernel's locks held. |
+
+A patience that grows with the time spent in the queue was not built. If many nodes had pledged to one stuck rename, each would wait longer than the one before.
 
 ## What is left
 
 Two moves between directories, on nodes that each use the other's directory, must take turns whatever is built: each keeps `s_vfs_rename_mutex` until it returns, and the other needs that to follow.
 But all that have been refused a pledge share one queue, related or not. Whoever has the turn keeps it while it waits for cluster locks, and a dead node keeps it until it is recovered.
+A queue still loses its order when its first keeper changes, since a request does not say how old it is.
 
-`torture`'s ring of four directories keeps that queue busy, and with 64 nodes failing [a wait took 13 s](../decisions/renames-go-by-pledges.md#runs).
+`torture`'s ring of four directories keeps that queue busy, and with 64 nodes failing [a wait took 13 s](../decisions/renames-go-by-pledges.md#runs). **On an overloaded machine a wait can still exceed 30 s.**
 
 In that run one fresh open of 271,008 missed a completed write: "Grown(1) ends before piece 11". Its logs were not kept, but [a known short read and a gap in the checker](torture-wanted-all-of-a-read-cut-short.md) give the same line. The four wrong errors on dying nodes came in none of five runs, and were not traced.
 

@@ -2,7 +2,7 @@
 //!
 //! It grants only what conflicts with nothing in the table. Requests are served in order, except that
 //! all queued readers go together, and that anyone passes a request which waits on a silent node, until it is overdue.
-//! Nothing here is copied to the other keepers; after a takeover, requesters and holders say it again.
+//! Nothing here is copied to the other keepers; after a takeover, requesters and holders say it again. A first keeper that stays keeps the order.
 
 use std::collections::VecDeque;
 
