@@ -53,8 +53,8 @@ The same command ran for 200 s with the commit "Trial: log who waits for the tur
 | Before | 200 s | 13,400 | 20 s | 0 |
 | The order kept, and the second asking | 200 s, abandoned at 142 | 4,800 | 60 s | 19 |
 | All three | 170 s | 7,700 | 26 s | 0 |
-BEFORE2
+| Before, right after that | 170 s | 10,600 | 50 s | 5 |
 
-**These runs show no gain.** The machine's load ranged from about 150 to 300 and sets the rate, and the waits follow the rate. Each change rests on its test. None of these runs met a stall of the disk of 60 s, and the hour has not been run again.
+**These runs prove no gain,** though the last two suggest one. The other work on the machine came and went, and the old code had both 20 and 50 s. Nor do they rule out that the lower rates come from the changes. Each change rests on its test. None of these runs met a stall of the disk of 60 s, and the hour has not been run again.
 
 The first of them took the name of the hour's directory, which is made of the seed and the process id, and overwrote its history. The long calls had been read from it by then. Give such runs a `--dir` each.
