@@ -58,3 +58,5 @@ The same command ran for 200 s with the commit "Trial: log who waits for the tur
 **These runs prove no gain,** though the last two suggest one. The other work on the machine came and went, and the old code had both 20 and 50 s. Nor do they rule out that the lower rates come from the changes. Each change rests on its test. None of these runs met a stall of the disk of 60 s, and the hour has not been run again.
 
 The first of them took the name of the hour's directory, which is made of the seed and the process id, and overwrote its history. The long calls had been read from it by then. Give such runs a `--dir` each.
+
+With all three changes, none of 6,000 seeds of `--syscalls` from 91100000 failed. Nor did any of 3,000 from 91000000, without the longer patience.

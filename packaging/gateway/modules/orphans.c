@@ -2,10 +2,14 @@
 // the name, and gives them to programs that open it. Those would read the old version, and write into nothing. So while the name
 // has another file, such a handle counts as closed:
 //
-// - For queries. That fails the name's lookup, and so its open.
-// - For reads and changes too, if the client itself took the name, since it can trust its cache and leave the lookup out.
+// - For queries. That fails the name's lookup, and so its open. It goes for all handles of that file, since the client takes any.
+// - For reads and changes too, if the client itself took the name, since it can trust its cache and leave the lookup out. But of two
+//   files with one name it finds only the newer. So the old handle works until the one that has made the new file is closed.
 //
-// It can always be unlocked and closed. The name is the one that the client knows: Samba's own follows other clients' renames too.
+// While the name has no file, a query says so, unless the client itself has deleted it.
+//
+// A handle can always be unlocked and closed. Its name is the one that the client has sent: Samba's own has its links resolved, and
+// follows other clients' renames too.
 
 #include "orphans.h"
 
@@ -15,151 +19,193 @@
 #include <string.h>
 #include <sys/stat.h>
 
+#include "descriptors.h"
 #include "marks.h"
-#include "rebind.h"
 
-typedef uint32_t serve(void *request);
-
-static serve *their_query, *their_change, *their_read, *their_write;
-static void *(*their_find)(void *request, uint64_t, uint64_t);
 static int (*descriptor_of)(const void *file);
 // From the top of the share, which is the working directory.
 static const char *(*name_of)(const void *file);
 
-static struct marks orphans = NO_MARKS;
-
 // A handle of Linux's client.
 struct handle {
     const void *file;
-    char *name;
-    // Whether Samba still had that name for it when the request began.
+    // Unlike that address, this is never used again.
+    uint64_t number;
+    struct stat identity;
+    // The client's name for it, and Samba's when it got that.
+    char *name, *sambas_name;
+    // Whether the first led anywhere then. A stream's does not, nor one that Samba translates.
+    bool had_name;
+    // Whether the second was still Samba's when the request began.
     bool was_agreed;
+    // Whether the client has asked to delete or replace the file, by that name.
+    bool is_orphan;
+    // The first handle by which it has since made a file of that name.
+    const void *cover;
+    uint64_t cover_number;
 };
 
 // Only the thread that serves requests uses this tree.
 static void *handles;
 
-static int compare_handles(const void *one, const void *other)
-{
-    return compare_keys(((const struct handle *)one)->file, ((const struct handle *)other)->file);
-}
-
 static struct handle *find_handle(const void *file)
 {
-    struct handle **found = tfind(&(struct handle){.file = file}, &handles, compare_handles);
-    return found ? *found : NULL;
+    return find_record(&handles, file);
 }
 
-static void take_sambas_name(struct handle *handle)
+// twalk_r comes to most nodes three times. This gives each handle once, and NULL otherwise.
+static struct handle *visited(const void *node, VISIT visit)
 {
-    free(handle->name);
-    if (!(handle->name = strdup(name_of(handle->file))))
+    return visit == postorder || visit == leaf ? *(struct handle *const *)node : NULL;
+}
+
+static void replace_text(char **text, const char *newer)
+{
+    free(*text);
+    if (!(*text = strdup(newer)))
         abort();
 }
 
-// The kind of request that is under way.
-static __thread enum purpose { OTHER, QUERY, ACCESS } purpose;
-
-void note_linuxs(const void *file)
+// The name that was `sent` may be spelled in another case than the file's own.
+static void take_name(struct handle *handle, const char *sent)
 {
+    struct stat named;
+    bool is_usable = sent && stat(sent, &named) == 0;
+    replace_text(&handle->sambas_name, name_of(handle->file));
+    replace_text(&handle->name, is_usable ? sent : handle->sambas_name);
+    handle->had_name = is_usable || stat(handle->name, &named) == 0;
+}
+
+static void cover_orphan(const void *node, VISIT visit, void *newer)
+{
+    struct handle *handle = visited(node, visit), *cover = newer;
+    if (handle && handle->is_orphan && !handle->cover && strcmp(handle->name, cover->name) == 0) {
+        handle->cover = cover->file;
+        handle->cover_number = cover->number;
+    }
+}
+
+void note_linuxs(const void *file, const char *sent, bool is_new)
+{
+    static uint64_t count;
     forget_orphan(file);
-    struct handle *handle = calloc(1, sizeof *handle);
-    if (!handle)
-        abort();
-    handle->file = file;
-    take_sambas_name(handle);
-    if (!tsearch(handle, &handles, compare_handles))
-        abort();
+    struct handle *handle = add_record(&handles, file, sizeof *handle);
+    handle->number = ++count;
+    if (fstat(descriptor_of(file), &handle->identity) != 0)
+        handle->identity.st_ino = 0;
+    take_name(handle, sent);
+    if (is_new)
+        twalk_r(handles, cover_orphan, handle);
 }
 
-void note_orphan(const void *file)
+void note_orphan(const void *file, const char *sent)
 {
-    set_mark(&orphans, (uintptr_t)file, true);
+    struct handle *handle = find_handle(file);
+    if (handle && (!sent || strcasecmp(handle->name, sent) == 0))
+        handle->is_orphan = true;
 }
 
 void forget_orphan(const void *file)
 {
     struct handle *handle = find_handle(file);
     if (handle) {
-        tdelete(handle, &handles, compare_handles);
         free(handle->name);
-        free(handle);
+        free(handle->sambas_name);
+        remove_record(&handles, file);
     }
-    set_mark(&orphans, (uintptr_t)file, false);
 }
 
-// While the name is free the handle works, since programs delete their scratch files as soon as they have opened them.
-static bool has_successor(const struct handle *handle)
+static enum standing look_up(const struct handle *handle)
 {
     struct stat named, own;
-    if (stat(handle->name, &named) != 0)
-        return errno != ENOENT && errno != ENOTDIR;
-    return fstat(descriptor_of(handle->file), &own) != 0 || own.st_dev != named.st_dev || own.st_ino != named.st_ino;
+    if (stat(handle->name, &named) == 0)
+        return fstat(descriptor_of(handle->file), &own) == 0 && is_same(&own, &named) ? AS_KNOWN : TAKEN;
+    if (errno != ENOENT && errno != ENOTDIR)
+        return TAKEN;
+    // Programs delete their scratch files as soon as they have opened them.
+    return handle->is_orphan || !handle->had_name ? AS_KNOWN : ABSENT;
 }
 
-static void *our_find(void *request, uint64_t lasting, uint64_t passing)
+// What has become of the names under which the client has one file open.
+struct survey {
+    const struct stat *identity;
+    bool has[TAKEN + 1];
+};
+
+static void survey_name(const void *node, VISIT visit, void *sum)
 {
-    void *file = their_find(request, lasting, passing);
-    struct handle *handle = purpose == OTHER ? NULL : find_handle(file);
-    if (!handle)
-        return file;
-    return (purpose == QUERY || is_marked(&orphans, (uintptr_t)file)) && has_successor(handle) ? NULL : file;
+    struct handle *handle = visited(node, visit);
+    struct survey *survey = sum;
+    // One whose file could not be told stands alone.
+    if (handle && (&handle->identity == survey->identity || (handle->identity.st_ino && is_same(&handle->identity, survey->identity))))
+        survey->has[look_up(handle)] = true;
 }
 
-static uint32_t use(enum purpose kind, serve *theirs, void *request)
+static enum standing standing_of_names(const struct stat *identity)
 {
-    enum purpose outer = purpose;
-    purpose = kind;
-    uint32_t status = theirs(request);
-    purpose = outer;
-    return status;
+    struct survey survey = {.identity = identity};
+    twalk_r(handles, survey_name, &survey);
+    // If one name is gone and another is not, the query is most likely for the second.
+    return survey.has[TAKEN] ? TAKEN : survey.has[ABSENT] && !survey.has[AS_KNOWN] ? ABSENT : AS_KNOWN;
 }
 
-static uint32_t our_query(void *request)
+enum standing standing_of(const void *file)
 {
-    return use(QUERY, their_query, request);
+    struct handle *handle = find_handle(file);
+    return handle ? standing_of_names(&handle->identity) : AS_KNOWN;
 }
 
-// Called for each handle before a request that may be a rename, and after it.
-static void follow_rename(const void *node, VISIT visit, void *is_after)
+bool would_fail_queries(const char *sent)
 {
-    struct handle *handle = *(struct handle *const *)node;
-    if (visit != postorder && visit != leaf)
-        return;
-    bool is_agreed = strcmp(handle->name, name_of(handle->file)) == 0;
-    if (is_after && handle->was_agreed && !is_agreed)
-        take_sambas_name(handle);
-    handle->was_agreed = is_agreed;
+    struct stat named;
+    return handles && sent && stat(sent, &named) == 0 && standing_of_names(&named) == TAKEN;
 }
 
-static uint32_t our_change(void *request)
+static bool is_covered(const struct handle *handle)
 {
-    twalk_r(handles, follow_rename, NULL);
-    uint32_t status = use(ACCESS, their_change, request);
-    twalk_r(handles, follow_rename, request);
-    return status;
+    struct handle *cover = find_handle(handle->cover);
+    return cover && cover->number == handle->cover_number && strcmp(cover->name, handle->name) == 0;
 }
 
-static uint32_t our_read(void *request)
+bool may_access(const void *file)
 {
-    return use(ACCESS, their_read, request);
+    struct handle *handle = find_handle(file);
+    return !handle || !handle->is_orphan || is_covered(handle) || look_up(handle) != TAKEN;
 }
 
-static uint32_t our_write(void *request)
+static bool is_agreed(const struct handle *handle)
 {
-    return use(ACCESS, their_write, request);
+    return strcmp(handle->sambas_name, name_of(handle->file)) == 0;
 }
 
-bool watch_orphans_of(const void *member)
+static void note_agreement(const void *node, VISIT visit, void *unused)
 {
-    static const struct rebinding calls[] = {
-        {"file_fsp_smb2", our_find, &their_find},
-        {"smbd_smb2_request_process_getinfo", our_query, &their_query},
-        {"smbd_smb2_request_process_setinfo", our_change, &their_change},
-        {"smbd_smb2_request_process_read", our_read, &their_read},
-        {"smbd_smb2_request_process_write", our_write, &their_write},
-    };
+    (void)unused;
+    struct handle *handle = visited(node, visit);
+    if (handle)
+        handle->was_agreed = is_agreed(handle);
+}
+
+static void follow_rename(const void *node, VISIT visit, void *sent)
+{
+    struct handle *handle = visited(node, visit);
+    if (handle && handle->was_agreed && !is_agreed(handle))
+        take_name(handle, sent);
+}
+
+void note_names(void)
+{
+    twalk_r(handles, note_agreement, NULL);
+}
+
+void follow_renames(const char *sent)
+{
+    twalk_r(handles, follow_rename, (void *)sent);
+}
+
+bool prepare_orphans(void)
+{
     descriptor_of = dlsym(RTLD_DEFAULT, "fsp_get_pathref_fd");
     name_of = dlsym(RTLD_DEFAULT, "fsp_str_dbg");
-    return descriptor_of && name_of && rebind(member, calls, sizeof calls / sizeof *calls);
+    return descriptor_of && name_of;
 }

@@ -276,6 +276,9 @@ impl Adapter {
     ) -> Answer {
         let (succession, handle) = (&admitted.succession, handle_of(opcode, request));
         self.ask_patience_for(kind, request.inode()).await;
+        if !succession.heeds_all.get() && kind != Kind::Release {
+            Box::pin(self.follow_above(request.inode())).await;
+        }
         let is_risky = || match kind {
             Kind::Change => true,
             // It may end the evidence that a lock or a page has outlasted the lease.
