@@ -1,13 +1,13 @@
 # A cached read ends short before its error
 
-**The short count is open, and only Linux can end it. A program that stops there now gets an error from `close`.**
+**The short count is open, and only Linux can end it. A program that stops at a short `read` now gets an error from `close`.**
 
 Testers (models) found it [at a damaged block](../checks/cached-reads-and-programs-at-0ffce882.md#finds), and [at the fence](../decisions/cached-reads.md) of a node without `--rejoin`. [An hour of `farm`](../checks/an-hour-on-separate-machines.md) met it six times, when all of Allmend was killed.
 The next call has the error. But `tar` takes the short count for a file that has shrunk: it stored zeros, and exited with 1, which many scripts accept.
 
 ## Cause
 
-`filemap_read` copies a batch of pages, and then gets the next. If that fails, it returns what it has copied. So do `filemap_splice_read`, and `fuse_direct_io` for a read of over 1 MiB. ext4 uses the first two as well.
+`filemap_read` copies a batch of pages, and then gets the next. If that fails, it returns what it has copied. So do `filemap_splice_read`, and `fuse_direct_io` for a read of several requests. ext4 uses the first two as well.
 
 ## Why only Linux can end it
 
@@ -66,7 +66,8 @@ The node cannot tell whether a read began just at the damage, if the page before
 
 - A program that takes a short count for the end and ignores its `close` hears nothing.
 - Nor does the `close` fail after a takeover, if the page before the damage was dropped just then, or if another thread has read through the descriptor since.
-- Nor for a descriptor that can write, whose error would pass for a lost write. Only its reads of over 1 MiB can end short.
+- Nor for a descriptor that can write, whose error would pass for a lost write. Its reads can end short if they are over 1 MiB or have many segments.
+- Nor after a `sendfile` or a `splice`. Those are often short, so their callers go on, and their fills look like a mapping's. A third reader (a model) showed these last two, and agreed with the proof.
 
 ## Tests
 
