@@ -429,7 +429,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A full ledger never saw its spared files](bugs/a-full-ledger-never-saw-its-spared-files.md)
 - [A file had two NFS handles](bugs/a-file-had-two-nfs-handles.md)
 - [An SMB listing ended early](bugs/an-smb-listing-ended-early.md)
-- [Over SMB, a linked directory hides that two files are one](bugs/a-linked-directory-hides-that-two-files-are-one.md)
+- [Over SMB, a linked directory hid that two files are one](bugs/a-linked-directory-hides-that-two-files-are-one.md)
 - [A time that lay ahead hid changes over NFS](bugs/a-time-ahead-hid-changes-over-nfs.md)
 - [A look into `/proc` that failed passed for an answer](bugs/a-failed-look-passed-for-an-answer.md)
 - [A shortage passed for a mount that is out of reach](bugs/a-shortage-passed-for-a-mount-out-of-reach.md)

@@ -61,7 +61,7 @@ The filter's read got `EBADF`, and both versions were lost. They were before the
 
 ## What is left
 
-- Those filters, and one that reads on after the new version has been closed. `a_program_reads_what_it_has_unlinked_over_smb_after_the_next_version_is_closed` is expected to fail.
+- Those filters, and one that reads on after the new version has been closed. `a_program_reads_what_it_has_unlinked_over_smb_after_the_next_version_is_closed` and `a_program_that_calls_fstat_reads_what_it_has_unlinked_over_smb` are expected to fail.
 - After a job's replace, a client that is mounted without `actimeo=0` can open the old version for as long as it trusts its cache, which is 1 s.
 - After the workstation's own delete, the name seems to exist there until the viewer closes it. If the viewer has it open for reading and writing, a like open of the name writes into the deleted file.
   To say "not found" would break the `fstat` of every scratch file. A name that a job has removed also seems to exist while that file is open under another, and can then take a write.

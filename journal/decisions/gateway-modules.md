@@ -19,7 +19,7 @@ Each module changes entries in one library's table of calls (`rebind.c`). It nee
 - Samba loads it by `preload modules`, so the configuration is enough, and a Mac's `vfs objects` does not displace it. That comes too late for the dynamic linker to prefer our functions.
 - `start-ganesha` preloads it. **Wrong guess:** that plain `LD_PRELOAD` would then do. The first version still emptied 50 of 200 frames, since Ganesha loads its back end with `RTLD_DEEPBIND`.
 
-They rest on the arguments of some forty functions, on three offsets and on one record's layout, which no interface promises. So each checks the server's release, and that every call is there to be taken over.
+They rest on the arguments of some forty functions, on three offsets and on two records' layouts, which no interface promises. So each checks the server's release, and that every call is there to be taken over.
 
 ## Without the module
 

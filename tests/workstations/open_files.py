@@ -17,7 +17,7 @@ from publishing import name, node, put, refusal, server, shown
 from single_requests import DELETES_AT_CLOSE, CachingSmb, SmbRequests, locking
 
 ACCESS_DENIED, NOT_FOUND, COLLISION = 0xC0000022, 0xC0000034, 0xC0000035
-ITS_NUMBER, ALL_ABOUT_IT, ITS_SIZE, READ_AS_WINDOWS = 6, 18, 20, 0x120089
+ALL_ABOUT_IT, ITS_SIZE, READ_AS_WINDOWS = 18, 20, 0x120089
 NO_MORE_FILES, IO_DEVICE_ERROR = 0x80000006, 0xC0000185
 GETATTR, CHANGE_NUMBER = 9, 1 << 3
 
@@ -176,12 +176,43 @@ def saves_under_another_name():
 
 
 def shows_a_directory_twice():
-    """Linux then makes up its own numbers, so `cp` takes one file for two."""
+    """If two names have one number and time of birth, Linux makes up its own numbers, and `cp` takes one file for two."""
+    (node / "v1/shot").mkdir(parents=True)
+    (node / "latest").symlink_to("v1")
+    put(**{"v1/scene": "old"})
+    linuxs, others = SmbRequests(), SmbRequests()
+    linuxs.process = 7
+
+    def identity(client, path):
+        about = client.query(client.begin(path, client.READ)[0], ALL_ABOUT_IT)
+        return about[64:72], about[:8]
+
+    def listed(client, path):
+        return identity(client, f"{path}/shot")[0], client.entry(path, "shot")[8:16]
+
+    for look, paths in [
+        (identity, ["v1", "latest"]),
+        (identity, ["v1/shot", "latest/shot"]),
+        (listed, ["v1", "latest"]),
+    ]:
+        assert len({look(linuxs, it) for it in paths}) == 2, f"{paths} are one directory"
+        assert len({look(others, it) for it in paths}) == 1
+    assert identity(linuxs, "v1/scene") == identity(linuxs, "latest/scene") == identity(others, "v1/scene")
+    before = identity(linuxs, "v1/shot")
+    os.rename(node / "v1", node / "v2")
+    after = identity(linuxs, "v2/shot")
+    assert before != after and before[0] == after[0]
+
+
+def is_not_shown_a_backup_made_through_a_link():
+    """The client does not know that its rename has taken the viewer's name too."""
     (node / "v1").mkdir()
     (node / "latest").symlink_to("v1")
+    put(**{"v1/scene": "old", "v1/part": "new"})
     client = SmbRequests()
-    numbers = {client.query(client.begin(it, client.READ)[0], ITS_NUMBER) for it in ("v1", "latest")}
-    assert len(numbers) == 2, "both have one number"
+    old = client.begin("v1/scene", client.CHANGE)[0]
+    assert client.replace("latest/scene", "latest/backup") == client.replace("v1/part", "v1/scene") == 0
+    assert refusal(client.query, old, ALL_ABOUT_IT), "the name has the old file's attributes"
 
 
 def filters_what_it_has_unlinked():
@@ -207,6 +238,18 @@ def rewrites_what_it_has_unlinked():
     old = client.begin("scene", client.READ)[0]
     assert client.unlink("scene") == client.replace("part", "scene") == 0
     assert not refusal(client.read, old), "the old version is out of reach"
+
+
+def sorts_what_it_has_unlinked():
+    """As `(rm scene; sort >scene) <scene` does. Linux sends `fstat` by the name, and wants the old file's number."""
+    put(scene="old")
+    client = SmbRequests()
+    old = client.begin("scene", client.READ)[0]
+    number = client.query(old, ALL_ABOUT_IT)[64:72]
+    client.unlink("scene")
+    refusal(partial(client.begin, "scene", client.CHANGE, how=client.EMPTY))
+    named = client.query(client.begin("scene", client.READ)[0], ALL_ABOUT_IT)[64:72]
+    assert named == number and client.read(old) == b"old", "the input seems stale"
 
 
 def is_not_shown_a_backup():

@@ -42,6 +42,11 @@ fn nor_after_another_clients_save_that_keeps_a_backup() {
 }
 
 #[test]
+fn nor_after_its_own_save_with_a_backup_through_a_link() {
+    expect(Gateway::samba, "is_not_shown_a_backup_made_through_a_link");
+}
+
+#[test]
 fn nor_after_a_job_has_pointed_a_link_on_the_way_elsewhere() {
     expect(Gateway::samba, "is_not_shown_where_a_link_led");
 }
@@ -76,10 +81,15 @@ fn a_program_reads_what_it_has_unlinked_over_smb_after_the_next_version_is_close
 }
 
 #[test]
-fn a_linked_directory_does_not_make_linuxs_smb_client_give_up_file_numbers() {
-    allmend_env::known_bug("a-linked-directory-hides-that-two-files-are-one", "both have one number", || {
-        expect(Gateway::samba, "shows_a_directory_twice")
+fn a_program_that_calls_fstat_reads_what_it_has_unlinked_over_smb() {
+    allmend_env::known_bug("a-save-over-smb-read-back-the-old-version", "the input seems stale", || {
+        expect(Gateway::samba, "sorts_what_it_has_unlinked")
     });
+}
+
+#[test]
+fn a_linked_directory_does_not_make_linuxs_smb_client_give_up_file_numbers() {
+    expect(Gateway::samba, "shows_a_directory_twice");
 }
 
 #[test]

@@ -11,6 +11,7 @@
 #include <dlfcn.h>
 #include <stdint.h>
 
+#include "births.h"
 #include "flushes.h"
 #include "marks.h"
 #include "orphans.h"
@@ -88,6 +89,7 @@ static uint32_t our_create(void *layer, void *request, void *dir, void *name, ui
                            uint32_t attributes, uint32_t oplock, void *lease, uint64_t size, uint32_t flags, void *acl, void *extended,
                            void **file, int *outcome, void *extras, void *answers)
 {
+    note_opener(process_of(request));
     // A program would empty the file, and give up at its fstat.
     if (request && rights & GENERIC_WRITE && would_fail_queries(sent_name()))
         return STATUS_SHARING_VIOLATION;

@@ -36,8 +36,8 @@ struct handle {
     char *name, *sambas_name;
     // Whether the first led anywhere then. A stream's does not, nor one that Samba translates.
     bool had_name;
-    // Whether the second was still Samba's when the request began.
-    bool was_agreed;
+    // Whether the second was still Samba's when the request began, and that is not for another path to the file.
+    bool may_follow;
     // Whether the client has asked to delete or replace the file, by that name.
     bool is_orphan;
     // The first handle by which it has since made a file of that name.
@@ -178,24 +178,23 @@ static bool is_agreed(const struct handle *handle)
     return strcmp(handle->sambas_name, name_of(handle->file)) == 0;
 }
 
-static void note_agreement(const void *node, VISIT visit, void *unused)
+static void note_agreement(const void *node, VISIT visit, void *old)
 {
-    (void)unused;
     struct handle *handle = visited(node, visit);
     if (handle)
-        handle->was_agreed = is_agreed(handle);
+        handle->may_follow = is_agreed(handle) && (!old || strcasecmp(handle->name, old) == 0);
 }
 
 static void follow_rename(const void *node, VISIT visit, void *sent)
 {
     struct handle *handle = visited(node, visit);
-    if (handle && handle->was_agreed && !is_agreed(handle))
+    if (handle && handle->may_follow && !is_agreed(handle))
         take_name(handle, sent);
 }
 
-void note_names(void)
+void note_names(const char *old)
 {
-    twalk_r(handles, note_agreement, NULL);
+    twalk_r(handles, note_agreement, (void *)old);
 }
 
 void follow_renames(const char *sent)

@@ -19,8 +19,8 @@ bool would_fail_queries(const char *sent);
 // Whether the handle may be used to read or change its file.
 bool may_access(const void *file);
 
-// For before a request that may be a rename, and after it. The new name that it has `sent` is NULL if it was none.
-void note_names(void);
+// For before a request that may be a rename, and after it. The `old` name is NULL if it is not known, and the new one that it has `sent` if it was none.
+void note_names(const char *old);
 void follow_renames(const char *sent);
 
 // The client that has this handle has asked to delete or replace its file, by the name that it has `sent`.

@@ -26,6 +26,7 @@ static uint32_t (*their_unlock)(void *details, void *file, uint16_t count, void 
 // Samba 4.17 has no second argument.
 static void *(*details_of)(void *request, void *file);
 static int (*descriptor_of)(const void *file);
+static bool (*is_in_chain)(const void *request);
 
 // The request that is under way.
 static __thread struct use {
@@ -139,8 +140,9 @@ static uint32_t our_query(void *request)
 
 static uint32_t our_change(void *request)
 {
+    // A chain has just opened the file.
+    note_names(is_in_chain(request) ? sent_name() : NULL);
     forget_sent_name();
-    note_names();
     uint32_t status = use(ACCESS, their_change, request);
     follow_renames(sent_name());
     return status;
@@ -190,5 +192,6 @@ bool watch_requests_of(const void *member)
     };
     details_of = dlsym(RTLD_DEFAULT, "smbd_smb2_fake_smb_request");
     descriptor_of = dlsym(RTLD_DEFAULT, "fsp_get_pathref_fd");
-    return details_of && descriptor_of && prepare_orphans() && rebind(member, calls, sizeof calls / sizeof *calls);
+    is_in_chain = dlsym(RTLD_DEFAULT, "smbd_smb2_is_compound");
+    return details_of && descriptor_of && is_in_chain && prepare_orphans() && rebind(member, calls, sizeof calls / sizeof *calls);
 }

@@ -15,6 +15,7 @@
 #include <sys/stat.h>
 #include <sys/xattr.h>
 
+#include "births.h"
 #include "descriptors.h"
 #include "flushes.h"
 #include "opens.h"
@@ -265,6 +266,6 @@ EXPORTED uint32_t samba_init_module(void *context)
     const void *server = dlsym(RTLD_DEFAULT, "close_file_smb");
     bool is_bound = is_known && rebind(dlsym(RTLD_DEFAULT, "sys_fstat"), &(struct rebinding){"fstat", our_fstat, NULL}, 1)
         && watch_opens_of(server) && watch_requests_of(server) && watch_locks_of(server) && watch_flushes_of(server)
-        && watch_times_of(server) && rebind(server, calls, sizeof calls / sizeof *calls);
+        && watch_times_of(server) && watch_births_of(server) && rebind(server, calls, sizeof calls / sizeof *calls);
     return is_bound ? 0 : STATUS_REVISION_MISMATCH;
 }
