@@ -44,6 +44,15 @@ Each open takes up to two `stat` and an `fstat` more, and each query a pass over
 **The first version brought a new loss,** which a fourth tester (a model) found. It also failed queries if one of a file's names was only gone. So after a job's `mv f g`, `cp new g` emptied `g`, and then failed at its `fstat`.
 Now those queries pass. Where they must fail, the open is refused before it empties anything. The test is `an_smb_save_under_a_files_other_name_is_not_failed_half_way`.
 
+That tester then found two more:
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| With Linux's default options, `cp new f` within 1 s of a job's save emptied the new file, and failed. | The client took the name for the old file, and asked through the viewer's handle. | The open is also refused if a handle that can read has that name for another file. At first any handle counted, which failed writes after a log's rotation. | `nor_is_one_under_a_name_whose_old_file_the_client_has_cached` |
+| With one share mounted within another, a good name said `EBADF`. | Each handle's name was looked up in the share of the request. | Only that share's handles count. It takes one more `stat` for each open and query. | `an_smb_handle_in_one_share_does_not_fail_a_name_in_another` |
+
+The handle of a rotated log, which can only write, still fails queries of its file under the new name. By reading it must: the client finds the file through that handle's name, and then asks through a reader's.
+
 ## `(rm f; filter >f) <f`
 
 The filter's read got `EBADF`, and both versions were lost. They were before these fixes too, by another error.
@@ -64,7 +73,7 @@ The filter's read got `EBADF`, and both versions were lost. They were before the
 - Those filters, and one that reads on after the new version has been closed. `a_program_reads_what_it_has_unlinked_over_smb_after_the_next_version_is_closed` and `a_program_that_calls_fstat_reads_what_it_has_unlinked_over_smb` are expected to fail.
 - After a job's replace, a client that is mounted without `actimeo=0` can open the old version for as long as it trusts its cache, which is 1 s.
 - After the workstation's own delete, the name seems to exist there until the viewer closes it. If the viewer has it open for reading and writing, a like open of the name writes into the deleted file.
-  To say "not found" would break the `fstat` of every scratch file. A name that a job has removed also seems to exist while that file is open under another, and can then take a write.
+  To say "not found" would break the `fstat` of every scratch file. A name that a job has removed also seems to exist while that file is open under another, and can then take a write. `linuxs_smb_client_hears_that_a_name_is_gone_while_its_file_is_open_under_another` is expected to fail.
 - A short reader's `EBADF` beside a job's publish, in 2 to 7 of 300 reads at ten publishes a second. An `fstat` and a lookup are the same request.
   To let the opener's own queries pass would show the old version to a program that opens the name again, with no error. So the error stays.
 

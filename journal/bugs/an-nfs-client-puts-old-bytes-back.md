@@ -15,6 +15,11 @@
 
 These come from reading, and none was tried.
 
+**A second reader (a model) checked the cause against the client's source,** and agrees. With a writer, `nfs_update_inode` only notes the change for later, whatever the change number and the size say. No attribute in a reply drops the pages.
+
+**A mount option ends the old page's return.** Since Linux 6.12, `noalignwrite` keeps `nfs_can_extend_write` from widening a write to its page. With it, all 8 of the tester's unlocked writes spared the job's bytes.
+Reads stayed old in 6 of 8 cases, so a program that reads and then rewrites still drops the job's work. The manual now gives that option. It is the client's choice, so the bug stays open.
+
 **The smallest change** is in the client: at an open, write the file's pages out, and then believe the server.
 
 **Test.** `an_nfs_clients_small_write_spares_what_a_job_has_written` in `tests/workstations/open_files.rs` imitates that client, and is expected to fail.

@@ -306,7 +306,10 @@ class SmbLock:
             self.call(
                 self.SESSION_SETUP, struct.pack("<H10xHH8x", 25, 88, 8 + len(login)) + b"NTLMSSP\0" + login
             )
-        share = r"\\127.0.0.1\farm".encode("utf-16le")
+        self.join("farm")
+
+    def join(self, name):
+        share = rf"\\127.0.0.1\{name}".encode("utf-16le")
         self.call(self.TREE_CONNECT, struct.pack("<H2xHH", 9, 72, len(share)) + share)
 
     def open(self, path):

@@ -175,6 +175,41 @@ def saves_under_another_name():
     save()
 
 
+def saves_under_a_cached_name():
+    """For a second Linux takes the name for the old file, and so asks through that one's handle, if it can read."""
+    client = SmbRequests()
+    for rights, left in [(client.READ, "new"), (client.CHANGE & ~client.READ, "")]:
+        put(scene="old", part="new")
+        old = client.begin("scene", rights)[0]
+        os.rename(node / "part", node / "scene")
+        refusal(partial(client.begin, "scene", client.CHANGE, how=client.EMPTY))
+        assert shown() == {"scene": left}
+        client.close(old)
+
+
+def uses_two_shares():
+    """One lies within the other, and each has a file of this name at its top."""
+    (node / "shot").mkdir()
+    put(**{"scene": "outer", "shot/scene": "inner"})
+    client = SmbRequests()
+    outer = client.tree
+    client.join("shot")
+    client.begin("scene", client.READ)
+    client.tree = outer
+    for path in ("shot/scene", "scene"):
+        client.query(client.begin(path, client.CHANGE)[0], ALL_ABOUT_IT)
+
+
+def is_shown_a_name_that_has_gone():
+    """Its file is open under another name too. Linux then gives the old handle to a program that opens it."""
+    put(scene="old")
+    os.link(node / "scene", node / "backup")
+    client = SmbRequests()
+    old, _ = (client.begin(it, client.CHANGE)[0] for it in ("scene", "backup"))
+    os.unlink(node / "scene")
+    assert refusal(client.query, old, ALL_ABOUT_IT), "the name seems to exist"
+
+
 def shows_a_directory_twice():
     """If two names have one number and time of birth, Linux makes up its own numbers, and `cp` takes one file for two."""
     (node / "v1/shot").mkdir(parents=True)
@@ -388,9 +423,9 @@ def writes_its_old_page():
     assert shown()["scene"].endswith("job"), "the old bytes are back"
 
 
-def list_on(client, directory):
-    """Asks for names until Samba refuses. Returns that refusal."""
-    while not (end := refusal(client.list, directory)):
+def list_on(client, directory, take=len):
+    """Asks for names, and shows them to `take`, until Samba refuses. Returns that refusal."""
+    while not (end := refusal(lambda: take(entries(client.list(directory))))):
         pass
     return end
 
@@ -400,6 +435,34 @@ def lists_damage():
     end = list_on(client, client.begin("shot", client.READ)[0])
     assert end == hex(IO_DEVICE_ERROR), f"the listing seems whole: {end}"
     assert list_on(client, client.begin("", client.READ)[0]) == hex(NO_MORE_FILES)
+
+
+def lists_damage_for_linux():
+    """That client takes the status of a later reply for the end. Its program gets EIO at an entry without a name."""
+    client = SmbRequests()
+    client.process = 7
+    directory = client.begin("shot", client.READ)[0]
+    while "" not in entries(client.list(directory)):
+        pass
+
+
+def entries(reply):
+    """The sizes in one reply of a listing, by name."""
+    step, size, length = struct.unpack_from("<I36xQ12xI", reply)
+    return {reply[64 : 64 + length].decode("utf-16le"): size} | (entries(reply[step:]) if step else {})
+
+
+def lists_a_damaged_file():
+    """`tar` does not open a file that seems empty."""
+    client = SmbRequests()
+    # Only once root has looked it up does the kernel know the name.
+    for _ in range(2):
+        sizes = {}
+        assert list_on(client, client.begin("shot", client.READ)[0], sizes.update) == hex(NO_MORE_FILES)
+        assert sizes.pop("frame", 0), "the listing seems whole"
+        assert len(sizes) == 302 and not any(sizes.values())
+        assert refusal(client.begin, "shot/frame", client.READ) not in (None, hex(NOT_FOUND))
+        assert refusal(os.stat, node.with_name("0") / "shot/frame")
 
 
 def lists_across_a_cut():

@@ -62,6 +62,27 @@ fn an_smb_save_under_a_files_other_name_is_not_failed_half_way() {
 }
 
 #[test]
+fn nor_is_one_under_a_name_whose_old_file_the_client_has_cached() {
+    expect(Gateway::samba, "saves_under_a_cached_name");
+}
+
+#[test]
+fn an_smb_handle_in_one_share_does_not_fail_a_name_in_another() {
+    let serve = |rig: &Rig, node| {
+        let inner = format!("[shot]\npath = {}/shot\n[farm]", rig.node(node).root().display());
+        Gateway::samba_with(rig, node, &[("[farm]", &inner)])
+    };
+    expect(serve, "uses_two_shares");
+}
+
+#[test]
+fn linuxs_smb_client_hears_that_a_name_is_gone_while_its_file_is_open_under_another() {
+    allmend_env::known_bug("a-save-over-smb-read-back-the-old-version", "the name seems to exist", || {
+        expect(Gateway::samba, "is_shown_a_name_that_has_gone")
+    });
+}
+
+#[test]
 fn after_a_jobs_delete_linuxs_smb_client_hears_that_the_name_is_gone() {
     expect(Gateway::samba, "is_not_shown_what_a_job_has_removed");
 }
@@ -185,8 +206,8 @@ fn an_smb_clients_flock_outlasts_another_programs_close() {
     });
 }
 
-/// Lists a directory over SMB, after damage to the block that follows `label` in what `inspect` says of `path`.
-fn list_with_damage(path: &str, label: &str) {
+/// Runs the scenario `name` over SMB, after damage to the block that follows `label` in what `inspect` says of `path`.
+fn list_with_damage(path: &str, label: &str, name: &str) {
     let rig = rig();
     rig.shell("mkdir 1/shot; cd 1/shot; seq -f a-long-name-of-a-frame-%g 300 | xargs touch frame");
     // They write their blocks home, and forget them.
@@ -196,19 +217,22 @@ fn list_with_damage(path: &str, label: &str) {
     flip(&rig, rest.split(|it: char| !it.is_ascii_digit()).next().unwrap().parse().unwrap());
     (0..2).for_each(|node| drop(rig.mount(node)));
     let gateway = Gateway::samba(&rig, 0);
-    rig.run_command(script_command(&rig, &gateway, "open_files.py", "lists_damage")).expect_success();
+    rig.run_command(script_command(&rig, &gateway, "open_files.py", name)).expect_success();
 }
 
 #[test]
 fn an_smb_listing_of_a_damaged_directory_fails() {
-    list_with_damage("/shot", "tree node ");
+    list_with_damage("/shot", "tree node ", "lists_damage");
+}
+
+#[test]
+fn linuxs_smb_client_hears_of_that_in_any_reply() {
+    list_with_damage("/shot", "tree node ", "lists_damage_for_linux");
 }
 
 #[test]
 fn an_smb_listing_does_not_leave_a_damaged_file_out_in_silence() {
-    allmend_env::known_bug("an-smb-listing-ended-early", "the listing seems whole", || {
-        list_with_damage("/shot/frame", "inode ")
-    });
+    list_with_damage("/shot/frame", "inode ", "lists_a_damaged_file");
 }
 
 #[test]

@@ -9,7 +9,7 @@ CFLAGS ?= -O2 -Wall -Wextra
 all: $(OUT)/ganesha.so $(OUT)/samba.so
 
 $(OUT)/ganesha.so: found.c
-$(OUT)/samba.so: births.c flushes.c opens.c orphans.c ranges.c requests.c sharers.c times.c
+$(OUT)/samba.so: births.c flushes.c opens.c orphans.c ranges.c requests.c sharers.c stand_ins.c times.c
 
 $(OUT)/%.so: %.c flocks.c rebind.c $(wildcard *.h)
 	mkdir -p $(OUT)

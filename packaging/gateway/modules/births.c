@@ -8,9 +8,8 @@
 #include <time.h>
 
 #include "rebind.h"
+#include "requests.h"
 
-// Windows and macOS send this, or 0, in place of a process.
-#define NO_PROCESS 0xFEFF
 #define TICK_NANOSECONDS 100
 #define TICKS_A_SECOND 10000000
 
@@ -25,28 +24,21 @@ struct name {
 
 static struct timespec (*their_birth)(void *share, void *file, const struct name *name);
 
-// A process of Samba's serves one connection.
-static bool serves_linux;
-static long tick;
-
-void note_opener(uint16_t process)
+// It starts from the clock, since the client remembers what an earlier connection has said.
+static long next_tick(void)
 {
-    if (serves_linux || process == 0 || process == NO_PROCESS)
-        return;
-    serves_linux = true;
-    // The client remembers what an earlier connection has said.
+    static long tick = -1;
     struct timespec now;
-    clock_gettime(CLOCK_REALTIME, &now);
-    tick = now.tv_nsec / TICK_NANOSECONDS;
+    if (tick < 0 && clock_gettime(CLOCK_REALTIME, &now) == 0)
+        tick = now.tv_nsec / TICK_NANOSECONDS;
+    return tick = (tick + 1) % TICKS_A_SECOND;
 }
 
 static struct timespec our_birth(void *share, void *file, const struct name *name)
 {
     struct timespec birth = their_birth(share, file, name);
-    if (serves_linux && name && S_ISDIR(name->mode) && birth.tv_nsec != UTIME_OMIT) {
-        tick = (tick + 1) % TICKS_A_SECOND;
-        birth.tv_nsec = tick * TICK_NANOSECONDS;
-    }
+    if (serves_linux() && name && S_ISDIR(name->mode) && birth.tv_nsec != UTIME_OMIT)
+        birth.tv_nsec = next_tick() * TICK_NANOSECONDS;
     return birth;
 }
 

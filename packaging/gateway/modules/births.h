@@ -2,10 +2,6 @@
 #pragma once
 
 #include <stdbool.h>
-#include <stdint.h>
 
 // Takes over those calls of the library in which the address `member` lies.
 bool watch_births_of(const void *member);
-
-// For each open, with the client's process.
-void note_opener(uint16_t process);

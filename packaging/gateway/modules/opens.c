@@ -11,7 +11,6 @@
 #include <dlfcn.h>
 #include <stdint.h>
 
-#include "births.h"
 #include "flushes.h"
 #include "marks.h"
 #include "orphans.h"
@@ -22,7 +21,7 @@
 #define SHARES_DELETION 4
 #define MAY_DELETE 0x10000
 // Linux's client asks for these. Others spell their rights out.
-#define GENERIC_READ_OR_WRITE 0xC0000000
+#define GENERIC_READ 0x80000000
 #define GENERIC_WRITE 0x40000000
 #define DELETES_AT_CLOSE 0x1000
 #define WAS_CREATED 2
@@ -95,8 +94,8 @@ static uint32_t our_create(void *layer, void *request, void *dir, void *name, ui
         return STATUS_SHARING_VIOLATION;
     uint32_t status = their_create(layer, request, dir, name, rights, shared, how, options, attributes, oplock, lease, size, flags, acl,
                                    extended, file, outcome, extras, answers);
-    if (request && status == 0 && rights & GENERIC_READ_OR_WRITE) {
-        note_linuxs(*file, sent_name(), outcome && *outcome == WAS_CREATED);
+    if (request && status == 0 && rights & (GENERIC_READ | GENERIC_WRITE)) {
+        note_linuxs(*file, sent_name(), rights & GENERIC_READ, outcome && *outcome == WAS_CREATED);
         note_first_user(*file, process_of(request));
         if (rights & GENERIC_WRITE && is_ready_for_breaks(extras) && *file != last_with_oplock)
             note_cached_writes(*file);

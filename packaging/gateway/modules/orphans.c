@@ -15,6 +15,7 @@
 
 #include <dlfcn.h>
 #include <errno.h>
+#include <fcntl.h>
 #include <stdint.h>
 #include <string.h>
 #include <sys/stat.h>
@@ -31,7 +32,10 @@ struct handle {
     const void *file;
     // Unlike that address, this is never used again.
     uint64_t number;
-    struct stat identity;
+    // Its file, and the top of its share.
+    struct stat identity, top;
+    // The client asks through no other.
+    bool can_read;
     // The client's name for it, and Samba's when it got that.
     char *name, *sambas_name;
     // Whether the first led anywhere then. A stream's does not, nor one that Samba translates.
@@ -57,6 +61,13 @@ static struct handle *find_handle(const void *file)
 static struct handle *visited(const void *node, VISIT visit)
 {
     return visit == postorder || visit == leaf ? *(struct handle *const *)node : NULL;
+}
+
+// It has the number 0 if it cannot be told.
+static struct stat top_of_share(void)
+{
+    struct stat top;
+    return fstatat(AT_FDCWD, "", &top, AT_EMPTY_PATH) == 0 ? top : (struct stat){0};
 }
 
 static void replace_text(char **text, const char *newer)
@@ -85,14 +96,16 @@ static void cover_orphan(const void *node, VISIT visit, void *newer)
     }
 }
 
-void note_linuxs(const void *file, const char *sent, bool is_new)
+void note_linuxs(const void *file, const char *sent, bool can_read, bool is_new)
 {
     static uint64_t count;
     forget_orphan(file);
     struct handle *handle = add_record(&handles, file, sizeof *handle);
     handle->number = ++count;
+    handle->can_read = can_read;
     if (fstat(descriptor_of(file), &handle->identity) != 0)
         handle->identity.st_ino = 0;
+    handle->top = top_of_share();
     take_name(handle, sent);
     if (is_new)
         twalk_r(handles, cover_orphan, handle);
@@ -129,6 +142,9 @@ static enum standing look_up(const struct handle *handle)
 // What has become of the names under which the client has one file open.
 struct survey {
     const struct stat *identity;
+    // A name whose other handles count too, or NULL.
+    const char *name;
+    struct stat top;
     bool has[TAKEN + 1];
 };
 
@@ -136,14 +152,18 @@ static void survey_name(const void *node, VISIT visit, void *sum)
 {
     struct handle *handle = visited(node, visit);
     struct survey *survey = sum;
+    // Another share is another mount to the client, and its names mean nothing here.
+    if (!handle || (handle->top.st_ino && survey->top.st_ino && !is_same(&handle->top, &survey->top)))
+        return;
     // One whose file could not be told stands alone.
-    if (handle && (&handle->identity == survey->identity || (handle->identity.st_ino && is_same(&handle->identity, survey->identity))))
+    bool has_file = &handle->identity == survey->identity || (handle->identity.st_ino && is_same(&handle->identity, survey->identity));
+    if (has_file || (survey->name && handle->can_read && !handle->is_orphan && strcmp(handle->name, survey->name) == 0))
         survey->has[look_up(handle)] = true;
 }
 
-static enum standing standing_of_names(const struct stat *identity)
+static enum standing standing_of_names(const struct stat *identity, const char *name)
 {
-    struct survey survey = {.identity = identity};
+    struct survey survey = {.identity = identity, .name = name, .top = top_of_share()};
     twalk_r(handles, survey_name, &survey);
     // If one name is gone and another is not, the query is most likely for the second.
     return survey.has[TAKEN] ? TAKEN : survey.has[ABSENT] && !survey.has[AS_KNOWN] ? ABSENT : AS_KNOWN;
@@ -152,13 +172,14 @@ static enum standing standing_of_names(const struct stat *identity)
 enum standing standing_of(const void *file)
 {
     struct handle *handle = find_handle(file);
-    return handle ? standing_of_names(&handle->identity) : AS_KNOWN;
+    return handle ? standing_of_names(&handle->identity, NULL) : AS_KNOWN;
 }
 
+// A client that trusts its cache takes the name for its old file, and asks through a handle of that.
 bool would_fail_queries(const char *sent)
 {
     struct stat named;
-    return handles && sent && stat(sent, &named) == 0 && standing_of_names(&named) == TAKEN;
+    return handles && sent && stat(sent, &named) == 0 && standing_of_names(&named, sent) == TAKEN;
 }
 
 static bool is_covered(const struct handle *handle)

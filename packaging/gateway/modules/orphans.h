@@ -7,13 +7,13 @@
 bool prepare_orphans(void);
 
 // The handle is one that Linux's client has opened for a program, by the name that it has `sent`. `is_new` says that this has made the file.
-void note_linuxs(const void *file, const char *sent, bool is_new);
+void note_linuxs(const void *file, const char *sent, bool can_read, bool is_new);
 
 // What a query through the handle may say of its name. One that cannot be looked up counts as taken by another file.
 enum standing { AS_KNOWN, ABSENT, TAKEN };
 enum standing standing_of(const void *file);
 
-// Whether queries would fail through a new handle of the file that has this name.
+// Whether queries of this name would fail after a new open.
 bool would_fail_queries(const char *sent);
 
 // Whether the handle may be used to read or change its file.

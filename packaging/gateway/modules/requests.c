@@ -11,10 +11,19 @@
 #include "orphans.h"
 #include "rebind.h"
 #include "sharers.h"
+#include "stand_ins.h"
 
 #define STATUS_ACCESS_DENIED 0xC0000022
 #define STATUS_NOT_FOUND 0xC0000034
 #define STATUS_IO_DEVICE_ERROR 0xC0000185
+
+// Other clients than Linux's send this, or 0, in place of a process.
+#define NO_PROCESS 0xFEFF
+
+// The place of a listing's entries in its reply, a size that holds any kind of entry, and where Linux looks for a number in that.
+#define ENTRIES_PLACE 72
+#define ENTRY_SIZE 104
+#define NUMBER_PLACE 72
 
 typedef uint32_t serve(void *request);
 
@@ -27,6 +36,10 @@ static uint32_t (*their_unlock)(void *details, void *file, uint16_t count, void 
 static void *(*details_of)(void *request, void *file);
 static int (*descriptor_of)(const void *file);
 static bool (*is_in_chain)(const void *request);
+// Gives zeros that last as long as the request.
+static void *(*allocate_for)(const void *request, size_t count, const char *label);
+
+static bool has_met_linux;
 
 // The request that is under way.
 static __thread struct use {
@@ -61,6 +74,16 @@ static uint32_t our_walk(void *memory, void *share, const char *name, uint32_t f
 uint16_t process_of(const void *details)
 {
     return details ? ((const uint16_t *)details)[2] : 0;
+}
+
+void note_opener(uint16_t process)
+{
+    has_met_linux |= process != 0 && process != NO_PROCESS;
+}
+
+bool serves_linux(void)
+{
+    return has_met_linux;
 }
 
 // Samba refuses a request whose handle is not found.
@@ -98,6 +121,7 @@ static struct dirent *our_readdir(DIR *dir)
     if (!entry && errno && current.purpose == LISTING)
         set_mark(&cut_short, (uintptr_t)current.request, true);
     errno = errno ? errno : before;
+    note_entry(current.purpose == LISTING ? entry : NULL);
     return entry;
 }
 
@@ -108,19 +132,32 @@ static bool take_mark(struct marks *marks, const void *request)
     return was_marked;
 }
 
+// Linux takes any status for the end, unless it has sent the request along with the open. But at an entry without a name its
+// program gets EIO.
+static uint32_t fail_listing(void *request, struct bytes body, struct bytes *rest, const char *place)
+{
+    // A listing's reply without its numbers and names has the form of an error's.
+    uint8_t *numbers = memset((char *)body.start + 2, 0, body.count - 2);
+    uint8_t *entry = serves_linux() && !is_in_chain(request) ? allocate_for(request, ENTRY_SIZE, place) : NULL;
+    if (entry) {
+        numbers[0] = ENTRIES_PLACE;
+        numbers[2] = ENTRY_SIZE;
+        memset(entry + NUMBER_PLACE, 0x7F, sizeof(uint64_t));
+        return their_reply(request, 0, body, &(struct bytes){entry, ENTRY_SIZE}, place);
+    }
+    if (rest && rest->count)
+        rest->count = 1;
+    return their_reply(request, STATUS_IO_DEVICE_ERROR, body, rest, place);
+}
+
 static uint32_t our_reply(void *request, uint32_t status, struct bytes body, struct bytes *rest, const char *place)
 {
     // A request that has found its handle once is given that again.
     void *locked = take_mark(&locking, request) && status == 0 ? their_find(request, 0, 0) : NULL;
     if (locked)
         note_holder(locked, process_of(details_of(request, locked)));
-    if (take_mark(&cut_short, request)) {
-        // A listing's reply without its numbers and names has the form of an error's.
-        memset((char *)body.start + 2, 0, body.count - 2);
-        if (rest && rest->count)
-            rest->count = 1;
-        status = STATUS_IO_DEVICE_ERROR;
-    }
+    if (take_mark(&cut_short, request))
+        return fail_listing(request, body, rest, place);
     return their_reply(request, current.is_for_absent_name ? STATUS_NOT_FOUND : status, body, rest, place);
 }
 
@@ -171,7 +208,9 @@ static uint32_t our_lock(void *request)
 
 static uint32_t our_listing(void *request)
 {
-    return use(LISTING, their_listing, request);
+    uint32_t status = use(LISTING, their_listing, request);
+    note_entry(NULL);
+    return status;
 }
 
 bool watch_requests_of(const void *member)
@@ -193,5 +232,7 @@ bool watch_requests_of(const void *member)
     details_of = dlsym(RTLD_DEFAULT, "smbd_smb2_fake_smb_request");
     descriptor_of = dlsym(RTLD_DEFAULT, "fsp_get_pathref_fd");
     is_in_chain = dlsym(RTLD_DEFAULT, "smbd_smb2_is_compound");
-    return details_of && descriptor_of && is_in_chain && prepare_orphans() && rebind(member, calls, sizeof calls / sizeof *calls);
+    allocate_for = dlsym(RTLD_DEFAULT, "_talloc_zero");
+    return details_of && descriptor_of && is_in_chain && allocate_for && prepare_orphans()
+        && rebind(member, calls, sizeof calls / sizeof *calls);
 }

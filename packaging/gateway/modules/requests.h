@@ -22,3 +22,9 @@ void forget_sent_name(void);
 
 // The client's process, from the record of a request that Samba passes to its file system.
 uint16_t process_of(const void *details);
+
+// For each open, with that process.
+void note_opener(uint16_t process);
+
+// Whether the client is Linux's. A process of Samba's serves one connection.
+bool serves_linux(void);

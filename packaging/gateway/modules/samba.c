@@ -22,6 +22,7 @@
 #include "ranges.h"
 #include "rebind.h"
 #include "requests.h"
+#include "stand_ins.h"
 #include "times.h"
 
 #define MEANT_ATTRIBUTE "system.allmend.meant"
@@ -235,7 +236,7 @@ static uint32_t our_open(void *request)
 // To Samba, attributes with no link stand for no file.
 static int our_fstat(int fd, struct stat *attributes)
 {
-    int result = fstat(fd, attributes);
+    int result = fstat_or_stand_in(fd, attributes);
     if (result == 0 && opening && S_ISREG(attributes->st_mode) && attributes->st_nlink == 0)
         attributes->st_nlink = 1;
     return result;
@@ -263,8 +264,8 @@ EXPORTED uint32_t samba_init_module(void *context)
     descriptor_of = dlsym(RTLD_DEFAULT, "fsp_get_pathref_fd");
     is_in_chain = dlsym(RTLD_DEFAULT, "smbd_smb2_is_compound");
     bool is_known = (is_older || is_release("4.22.")) && descriptor_of && is_in_chain;
-    const void *server = dlsym(RTLD_DEFAULT, "close_file_smb");
-    bool is_bound = is_known && rebind(dlsym(RTLD_DEFAULT, "sys_fstat"), &(struct rebinding){"fstat", our_fstat, NULL}, 1)
+    const void *server = dlsym(RTLD_DEFAULT, "close_file_smb"), *basics = dlsym(RTLD_DEFAULT, "sys_fstat");
+    bool is_bound = is_known && rebind(basics, &(struct rebinding){"fstat", our_fstat, NULL}, 1) && watch_entries_of(server, basics)
         && watch_opens_of(server) && watch_requests_of(server) && watch_locks_of(server) && watch_flushes_of(server)
         && watch_times_of(server) && watch_births_of(server) && rebind(server, calls, sizeof calls / sizeof *calls);
     return is_bound ? 0 : STATUS_REVISION_MISMATCH;
