@@ -71,7 +71,7 @@ The filter's read got `EBADF`, and both versions were lost. They were before the
 ## What is left
 
 - Those filters, and one that reads on after the new version has been closed. `a_program_reads_what_it_has_unlinked_over_smb_after_the_next_version_is_closed` and `a_program_that_calls_fstat_reads_what_it_has_unlinked_over_smb` are expected to fail.
-- After a job's replace, a client that is mounted without `actimeo=0` can open the old version for as long as it trusts its cache, which is 1 s.
+- After a job's replace, a client that is mounted without `actimeo=0` can open the old version for as long as it trusts its cache, which is 1 s. Within that second of a job's delete or move, a save under the name fails, and leaves an empty file.
 - After the workstation's own delete, the name seems to exist there until the viewer closes it. If the viewer has it open for reading and writing, a like open of the name writes into the deleted file.
   To say "not found" would break the `fstat` of every scratch file. A name that a job has removed also seems to exist while that file is open under another, and can then take a write. `linuxs_smb_client_hears_that_a_name_is_gone_while_its_file_is_open_under_another` is expected to fail.
 - A short reader's `EBADF` beside a job's publish, in 2 to 7 of 300 reads at ten publishes a second. An `fstat` and a lookup are the same request.
