@@ -224,6 +224,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [A tester on the fixes at `15f29581`](checks/a-tester-on-the-fixes-at-15f29581.md)
 - [The fixes of the watchdog and of the gateways, after `2d18e68b`](checks/a-tester-on-the-watchdog-and-the-gateways.md)
 - [A tester on old SMB handles, at `1492e634`](checks/a-tester-on-old-smb-handles.md)
+- [Second readings, and the gateways' fixes, after `23b594c7`](checks/second-readings-and-gateways-after-23b594c7.md)
 - [Where the time goes, on one LUN](checks/where-the-time-goes-on-one-lun.md)
 - [The fixes of the trash and of the gateways, at 2e2ccc74](checks/a-tester-on-the-trash-and-the-gateways.md)
 - [A tester on the turns on LIO](checks/a-tester-on-the-turns-on-lio.md)
