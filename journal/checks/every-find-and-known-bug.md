@@ -5,16 +5,16 @@ A developer (a model) made the list from the pages, the tests and the runs below
 
 | End | First finds | Known bugs | Later finds | All |
 |---|--:|--:|--:|--:|
-| Fixed | 60 | 38 | 55 | 153 |
+| Fixed | 60 | 38 | 65 | 163 |
 | Refused | 1 | 23 | 1 | 25 |
-| Fixed in part | 10 | 36 | 19 | 65 |
+| Fixed in part | 10 | 36 | 27 | 73 |
 | Tried and failed | 1 | 10 | 0 | 11 |
-| No fix | 0 | 6 | 1 | 7 |
-| No fix, by one argument | 0 | 0 | 4 | 4 |
-| Not reached | 0 | 24 | 13 | 37 |
+| No fix | 0 | 6 | 3 | 9 |
+| No fix, by one argument | 0 | 0 | 3 | 3 |
+| Not reached | 0 | 24 | 15 | 39 |
 | Not checked | 0 | 3 | 2 | 5 |
 | No bug | 0 | 1 | 2 | 3 |
-| **All** | **72** | **141** | **97** | **310** |
+| **All** | **72** | **141** | **118** | **331** |
 
 A bug that was found twice has two rows. [The known issues](../../docs/known-issues.md) describe what is open today.
 
@@ -85,7 +85,7 @@ The last column is the finder's own program, run once on a release build of `23b
 | machines 2 | One cut link makes every bystander a suspect. | [Fixed.](../bugs/one-cut-link-made-every-bystander-a-suspect.md) | Not seen |
 | machines 3 | A hot directory jams when its owner dies. | [Fixed in part.](../bugs/a-hot-directory-waited-for-its-owners-disk.md) It is shown to be gone only in the simulator. | Not seen |
 | machines 4 | A node's backlog feeds itself. | [Fixed.](../bugs/a-backlog-fed-itself.md) | Not seen |
-| machines 5 | One starved machine holds up the farm. | [Fixed in part.](../bugs/a-starved-machine-held-up-the-farm.md) Three or more still do. | |
+| machines 5 | One starved machine holds up the farm. | [Fixed in part.](../bugs/a-starved-machine-held-up-the-farm.md) A large share of the farm still does. | |
 | sizes 1 | One large deletion gives a false `EDQUOT`. | [Fixed.](../bugs/everybody-waited-for-a-whole-sweep.md) | Not seen |
 | sizes 2 | It stalls other nodes' writers. | [Fixed.](../bugs/everybody-waited-for-a-whole-sweep.md) | Not seen |
 | sizes 3 | Dead nodes' orphans stall a survivor. | [Fixed.](../bugs/everybody-waited-for-a-whole-sweep.md) | Not seen |
@@ -100,7 +100,7 @@ The last column is the finder's own program, run once on a release build of `23b
 | bounds 5 | The trash uses up the quotas, as in operator 9. | [Fixed.](../bugs/the-trash-used-up-the-quotas.md) | Not seen |
 | bounds 6 | Overwrites queue without bound. | [Fixed.](../bugs/work-grew-faster-than-its-job.md) | Not seen |
 | flakes A | The read gate breaks a write lease. | [Fixed in part.](../bugs/the-gate-breaks-a-write-lease.md) It stays for a lease that was taken a moment ago. | Not seen |
-| flakes B | A reader cannot exit in an outage, nor a killed writer behind it. | [Fixed in part.](../bugs/a-reader-could-not-end.md) The writer still waits if the reader lives on. | Not seen. **Fires** if the reader lives on. |
+| flakes B | A reader cannot exit in an outage, nor a killed writer behind it. | [Fixed in part.](../bugs/a-reader-could-not-end.md) The writer [still waits](../bugs/killed-writer-hangs-behind-a-read-ahead.md#if-the-reader-lives-on) for a page that a living job wants. | Not seen. **Fires** if the reader lives on. |
 | flakes E | A node without a group of fanotify serves without its gate. | [Refused.](../bugs/a-node-served-without-its-read-gate.md) | |
 | **The bugs that were known at `13624fb9`** | | | |
 | K1 | LIO's `fileio` confirms a write that has failed. | [Refused.](../bugs/lio-confirmed-a-failed-write.md) A cache that is hidden on purpose still passes. | |
@@ -160,7 +160,7 @@ The last column is the finder's own program, run once on a release build of `23b
 | K55 | 64 cold nodes wait for 8 s. | [Fixed in part.](final-runs-after-88b82143.md) They wait 2.5 s. | |
 | K56 | On a nearly full volume, calls wait over 2 s. | [Fixed.](speeds-at-44f2f2c2.md) The longest of six runs took 0.6 s. | |
 | K57 | 64 deaths among 1,024 nodes stall all. | [Not reached.](../decisions/crowds.md) That drill was not repeated. | |
-| K58 | Nodes that leave together are fenced. | [Fixed in part.](../bugs/a-leaver-gave-up-in-a-queue.md) On an overloaded machine [they still were](an-hour-on-a-starved-machine.md). | |
+| K58 | Nodes that leave together are fenced. | [Fixed in part.](../bugs/a-leaver-gave-up-in-a-queue.md) One that never runs for a whole round trip [still is](../bugs/a-stall-cost-a-node-its-path.md#what-is-left). | |
 | K59 | Among over 65 nodes, cut links evict the sounder end. | [Not reached.](../bugs/a-survey-overlooked-newcomers-and-the-dead.md#what-is-left) | |
 | K60 | A shared directory jams on a slow network. | [Fixed in part.](../bugs/a-polled-directory-jams-on-a-slow-network.md#what-is-left) Moves of directories still take turns. | |
 | K61 | Ten takeovers a second stall shared directories. | [Not checked.](final-runs-6c2263db.md) That run was not repeated. | |
@@ -179,7 +179,7 @@ The last column is the finder's own program, run once on a release build of `23b
 | K74 | A node that is killed with its watchdog does not exit. | [Tried and failed.](../bugs/killed-node-waited-for-its-own-reply.md#doing-without-notifications-was-tried) That was before this round. | |
 | K75 | The mount dies for a loop device's or `init`'s loss. | [Not reached.](../decisions/gateways.md) | |
 | K76 | A hung controller stalls bystanders. | [Tried and failed.](../bugs/a-hung-controller-held-up-bystanders.md#what-was-tried) That was before this round. | |
-| K77 | A controller's restart of 18 s gets a node fenced. | [Not reached.](../bugs/repeated-holds-are-taken-for-lag.md) | |
+| K77 | A controller's restart of 18 s gets a node fenced. | [Not reached.](../bugs/node-without-a-disk-holds-locks-for-90-s.md#cost) | |
 | K78 | A recovery takes 3 minutes without resets. | [Refused.](../bugs/refused-reset-stops-the-farm.md) | |
 | K79 | Lost or full registrations stop nodes. | [Fixed in part.](../bugs/a-reboot-of-lio-stopped-every-node.md) [A full table](../bugs/full-table-of-registrations-locks-everybody-out.md) and a loss of all were not reached. | |
 | K80 | A bad sector of the view stops all nodes. | [Fixed in part.](../bugs/a-read-error-at-a-takeover-ended-the-mount.md) They still stop. With `--rejoin` their mounts now wait. | |
@@ -233,7 +233,7 @@ The last column is the finder's own program, run once on a release build of `23b
 | K128 | The test of a write lease failed by chance. | [Fixed.](../bugs/the-gate-breaks-a-write-lease.md#the-look-was-wrong-in-two-ways) | |
 | K129 | The test of a killed writer failed by chance. | [Fixed.](../bugs/a-reader-could-not-end.md) | |
 | K130 | A test in a guest failed by chance. | [Fixed.](../bugs/a-test-held-the-page-that-its-job-needed.md#the-second-time-a-single-store) | |
-| K131 | The hour of `farm` failed on a starved host. | [Fixed in part.](an-hour-on-a-starved-machine.md) Its repeat gave no wrong answer, but nodes were fenced as all left. | |
+| K131 | The hour of `farm` failed on a starved host. | [Fixed in part.](an-hour-on-a-starved-machine.md) Its repeat gave no wrong answer, but nodes were fenced as all left. [That fix](../bugs/a-stall-cost-a-node-its-path.md) has not had such an hour. | |
 | K132 | Three unnamed fixes broke right calls, and were taken out. | Not checked. No page names them. | |
 | K133 | Unmerged code failed three tests. | Not checked. No page names them. [Whole runs](runs-after-2d18e68b.md#whole-runs-of-the-tests) have passed since. | |
 | K134 | An append was torn beside two releases. | [Fixed.](a-torn-append-and-42-errors.md#the-torn-append) That is as far as like runs can tell. | |
@@ -248,7 +248,7 @@ The last column is the finder's own program, run once on a release build of `23b
 | [after `e0fb3075`](testers-after-e0fb3075.md) 1 | A kill fails a job that only streams a file. | [Fixed.](../decisions/cached-reads.md#what-the-pages-cost-others) | |
 | after `e0fb3075` 2 | `sendfile` gives old bytes if node and watchdog stand still. | [No fix.](../decisions/pages-of-a-dead-node.md#why-only-a-power-switch-can-end-it) | |
 | after `e0fb3075` 3 | Such a pause kills an idle reader. | [Fixed in part.](../bugs/a-pause-killed-readers.md) It still does just after an `open`. | |
-| after `e0fb3075` 4 | A read ends short at a fence. | [No fix, by one argument.](../bugs/a-cached-read-ends-short-before-an-error.md) | |
+| after `e0fb3075` 4 | A read ends short at a fence. | [No fix.](../bugs/a-cached-read-ends-short-before-an-error.md#why-only-linux-can-end-it) | |
 | after `e0fb3075` 5 | SQLite's WAL mode fails. | [No bug.](../decisions/writable-mappings.md) It is the price of a refusal. | |
 | [after `3a8d578a`](testers-after-3a8d578a.md) 1 | `mv` of a directory says `ESTALE`. | [Fixed in part.](../bugs/the-turn-of-renames-jammed.md#what-is-left) It still can beside a fault. | |
 | after `3a8d578a` 2 | A takeover kills jobs that share a log. | [Fixed.](../bugs/a-neighbours-write-killed-readers.md) | |
@@ -267,7 +267,7 @@ The last column is the finder's own program, run once on a release build of `23b
 | at `88b82143` 2 | The turn holds up a leave. | [Fixed.](../bugs/the-turn-of-renames-jammed.md) | |
 | at `88b82143` 3 | It holds up an upgrade. | [Fixed.](../bugs/the-turn-of-renames-jammed.md) | |
 | at `88b82143` 4 | Renames say `ESTALE` at takeovers. | [Fixed in part.](../bugs/the-turn-of-renames-jammed.md#what-is-left) They are rarer. | |
-| at `88b82143` 5 | A race for an open file says `ESTALE`. | [Fixed in part.](../decisions/renames-go-by-pledges.md) A few racing renames still do. | |
+| at `88b82143` 5 | A race for an open file says `ESTALE`. | [Fixed in part.](../bugs/a-racing-rename-said-estale.md) A few racing renames still do. | |
 | at `88b82143` 6 | An overlay's copy says `ESTALE` on one node too. | [Not reached.](../bugs/an-overlays-copy-is-stale-without-its-origins-name.md) | |
 | at `88b82143` 7 | A successor serves a disk that was put back. | [Fixed.](../bugs/a-disk-was-put-back-under-a-live-node.md#what-a-successor-knows-of-it) | |
 | at `88b82143` 8 | An old node stays a zombie for 30 s. | Not reached. No harm was seen. | |
@@ -291,7 +291,7 @@ The last column is the finder's own program, run once on a release build of `23b
 | cached reads 2 | A few do, beside busy jobs. | [Fixed.](../bugs/many-mappers-outlast-a-dead-nodes-lease.md) | |
 | cached reads 3 | Bytes that `sendfile` has sent turn into zeros. | [Fixed.](../bugs/sent-bytes-turned-into-zeros.md) | |
 | cached reads 4 | An SMB open misses a file that is being replaced. | [Fixed.](../bugs/a-replaced-file-was-absent-on-a-gateway.md) | |
-| cached reads 5 | A read ends short at a damaged block. | [No fix, by one argument.](../bugs/a-cached-read-ends-short-before-an-error.md) | |
+| cached reads 5 | A read ends short at a damaged block. | [Fixed in part.](../bugs/a-cached-read-ends-short-before-an-error.md) Its `close` now mostly fails. The short count has no fix. | |
 | [upgrades at `0ffce882`](upgrades-and-tools-at-0ffce882.md) 1 | An upgrade lets a barred job go on. | [Fixed.](../bugs/an-upgrade-forgot-barred-jobs.md) | |
 | upgrades at `0ffce882` 2 | After an upgrade and `umount -f`, a mapping is old. | [Fixed.](../bugs/pages-stay-behind-a-busy-one.md#after-umount--f) | |
 | upgrades at `0ffce882` 3 | The last old node's reload fails reads. | [Fixed.](../bugs/a-reload-failed-reads-of-a-growing-log.md) | |
@@ -325,23 +325,44 @@ The last column is the finder's own program, run once on a release build of `23b
 | [clients at `2d18e68b`](clients-and-programs-at-2d18e68b.md) 1 | A workstation's `flock` does not keep jobs out. | [Fixed.](../bugs/a-workstations-lock-missed-jobs.md) | |
 | clients at `2d18e68b` 2 | An SMB delete takes a later render. | [Fixed.](../bugs/an-smb-delete-took-a-later-render.md) | |
 | clients at `2d18e68b` 3 | A save over SMB loses both versions. | [Fixed.](../bugs/a-save-over-smb-lost-both-versions.md) | |
-| clients at `2d18e68b` 4 | Linux's SMB client unlocks before it writes. | [No fix, by one argument.](../bugs/linuxs-smb-client-unlocks-too-soon.md#before-its-writes) | |
+| clients at `2d18e68b` 4 | Linux's SMB client unlocks before it writes. | [Fixed in part.](../bugs/linuxs-smb-client-unlocks-too-soon.md#before-its-writes) It stays with `nolease`, and through a descriptor for reading. | |
 | clients at `2d18e68b` 5 | After Samba's restart, an old descriptor writes into a new file. | [Fixed in part.](../bugs/an-smb-client-outlived-its-lock.md#after-a-restart-of-samba) It stays with `nolease`. | |
 | clients at `2d18e68b` 6 | An NFS listing ends early. | [Fixed.](../bugs/an-nfs-listing-failed-in-a-takeover.md#it-ended-early-when-another-node-died) | |
 | clients at `2d18e68b` 7 | A takeover kills a reader for a neighbour's change. | [Fixed.](../bugs/a-neighbours-write-killed-readers.md#every-other-change) | |
 | clients at `2d18e68b` 8 | The manual lacks a setting of the SMB client. | Fixed. [It has it now.](../../docs/workstations.md#what-clients-see) | |
 | [fixes at `03adc536`](a-tester-on-the-fixes-at-03adc536.md) 1 | A read of 2,095,000 bytes sees half of a write. | [Fixed.](../bugs/a-long-read-sees-half-a-write.md) | |
-| fixes at `03adc536` 2 | Overwrites of a shared file stall on a full volume. | [Fixed in part.](../decisions/overwrites-out-of-place.md#full-volumes) They stall less often. | |
+| fixes at `03adc536` 2 | Overwrites of a shared file stall on a full volume. | [Fixed.](../bugs/the-margin-stayed-lent.md) | |
 | fixes at `03adc536` 3 | A removed file is linked again after a takeover. | [Fixed.](../bugs/a-removed-file-was-linked-again.md) | |
 | fixes at `03adc536` 4 | Overwrites on a full volume free an absent node's file. | [Fixed.](../decisions/overwrites-out-of-place.md#full-volumes) No test shows it. | |
 | [the watchdog and the gateways](a-tester-on-the-watchdog-and-the-gateways.md) 1 | A save over SMB reads back the old version. | [Fixed.](../bugs/a-save-over-smb-read-back-the-old-version.md) | |
 | the watchdog and the gateways 2 | An SMB open that fails has emptied a job's file. | [Fixed.](../bugs/a-save-over-smb-read-back-the-old-version.md) | |
 | the watchdog and the gateways 3 | Mounting a snapshot kills a stalled original. | [Not reached.](../bugs/a-backup-doomed-the-originals-nodes.md) | |
 | [old SMB handles](a-tester-on-old-smb-handles.md) 1 | A save that keeps a backup is missed, and lost. | [Fixed.](../bugs/a-save-over-smb-read-back-the-old-version.md) | |
-| old SMB handles 2 | A program that rewrites its input loses both versions. | [Not reached.](../bugs/a-save-over-smb-read-back-the-old-version.md) | |
-| [the hour on separate machines](an-hour-on-separate-machines.md) 1 | Six reads end short as their mount is killed. | [No fix, by one argument.](../bugs/a-cached-read-ends-short-before-an-error.md) | |
+| old SMB handles 2 | A program that rewrites its input loses both versions. | [Fixed in part.](../bugs/a-save-over-smb-read-back-the-old-version.md#what-is-left) One that calls `fstat`, as `sort` does, still loses them. | |
+| [the hour on separate machines](an-hour-on-separate-machines.md) 1 | Six reads end short as their mount is killed. | [No fix.](../bugs/a-cached-read-ends-short-before-an-error.md#why-only-linux-can-end-it) | |
 | the hour on separate machines 2 | Two shaky machines' nodes are fenced. | [Fixed.](../bugs/a-shaky-machine-was-fenced-early.md) That hour was not repeated. | |
 | the hour on separate machines 3 | Calls take over 30 s on a starved machine. | [Fixed in part.](../bugs/a-starved-machine-held-up-the-farm.md) Others wait 15 s for it. Its own jobs are as slow as it is. | |
+| [requests at `23b594c7`](a-record-of-requests-at-23b594c7.md) 1 | On a nearly full volume, an overwrite waits for 1 s. | [Fixed.](../bugs/the-margin-stayed-lent.md) | |
+| requests at `23b594c7` 2 | In a shortage of threads, `getcwd` fails for good. | [Fixed in part.](../bugs/a-shortage-passed-for-a-mount-out-of-reach.md) It still does if descriptors are short too. | |
+| requests at `23b594c7` 3 | One starved node never gives way. | [Fixed.](../bugs/a-starved-machine-held-up-the-farm.md#two-gaps) | |
+| requests at `23b594c7` 4 | A `preadv` of two segments sees half of a write. | [Fixed in part.](../bugs/a-long-read-sees-half-a-write.md#two-segments-were-enough-and-a-scan-kept-writers-out) One of 64 or more still can. | |
+| requests at `23b594c7` 5 | After a takeover, `getcwd` is old for seconds. | [Fixed in part.](../bugs/a-successor-caught-up-on-one-directory-only.md) It still can be for a moment. | |
+| requests at `23b594c7` 6 | A scan keeps all writers out. | [Fixed.](../bugs/a-long-read-sees-half-a-write.md#two-segments-were-enough-and-a-scan-kept-writers-out) | |
+| [upgrades at `23b594c7`](upgrades-and-tools-at-23b594c7.md) 1 | After a removal and a kill, a quota says `EDQUOT` for a minute. | [Fixed in part.](../bugs/a-quota-refused-for-a-departed-nodes-deleted-files.md) The call waits for that minute instead. | |
+| upgrades at `23b594c7` 2 | So it does for a second after an unmount. | [Fixed.](../bugs/a-quota-refused-for-a-departed-nodes-deleted-files.md) | |
+| upgrades at `23b594c7` 3 | After a fence, deleted files push out the whole trash. | [Fixed in part.](../bugs/the-trash-went-for-spared-files.md) Small ones still can, and writers wait. | |
+| upgrades at `23b594c7` 4 | Without `--rejoin`, a death costs a part of the trash. | [Not reached.](../bugs/the-trash-went-for-spared-files.md) | |
+| upgrades at `23b594c7` 5 | With the first fix of 3, a writer waits for over a minute. | [Not reached.](../bugs/the-trash-went-for-spared-files.md#what-is-left) | |
+| [clients at `23b594c7`](clients-and-programs-at-23b594c7.md) 1 | Over SMB, a link that was pointed elsewhere leads to the old file. | [Fixed.](../bugs/a-save-over-smb-read-back-the-old-version.md#more-ways-to-the-old-handle) | |
+| clients at `23b594c7` 2 | So does a name whose backup is open. | [Fixed.](../bugs/a-save-over-smb-read-back-the-old-version.md#more-ways-to-the-old-handle) | |
+| clients at `23b594c7` 3 | An NFS client puts old bytes back. | [No fix, by one argument.](../bugs/an-nfs-client-puts-old-bytes-back.md) | |
+| clients at `23b594c7` 4 | An SMB listing ends early at a cut. | [No fix, by one argument.](../bugs/an-smb-listing-ended-early.md#a-cut) | |
+| clients at `23b594c7` 5 | One program's unlock over SMB ends another's lock. | [Fixed.](../bugs/a-workstations-lock-missed-jobs.md#another-programs-unlock-ended-the-flock) | |
+| clients at `23b594c7` 6 | A time that lies ahead hides changes over NFS. | [Fixed.](../bugs/a-time-ahead-hid-changes-over-nfs.md) | |
+| clients at `23b594c7` 7 | An SMB listing hides damage. | [Fixed in part.](../bugs/an-smb-listing-ended-early.md) It still leaves a damaged file out. | |
+| clients at `23b594c7` 8 | Over SMB, `cp` by a linked directory empties its source. | [Not reached.](../bugs/a-linked-directory-hides-that-two-files-are-one.md) | |
+| [fixes at `15f29581`](a-tester-on-the-fixes-at-15f29581.md) 1 | `mmap` with `MAP_POPULATE` never returns at damage. | [No fix, by one argument.](../bugs/a-populated-mapping-never-returns-at-damage.md) | |
+| fixes at `15f29581` 2 | A trial for the trash freed a file that was open. | [Fixed.](../bugs/the-trash-went-for-spared-files.md) It is in no release. | |
 
 ## The older reproducers
 
