@@ -235,7 +235,9 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [The runs after 2d18e68b](checks/runs-after-2d18e68b.md)
 - [The runs after 5d4ea73c](checks/runs-after-5d4ea73c.md)
 - [The hour of `torture` at 23b594c7](checks/the-hour-of-torture-at-23b594c7.md)
+- [The hour on separate machines, again](checks/the-hour-on-separate-machines-again.md)
 - [Speeds at `01d1594c`](checks/speeds-at-01d1594c.md)
+- [What the fixes since 0.2.0 cost](checks/speeds-at-f79cf607.md)
 
 ## Bugs
 
