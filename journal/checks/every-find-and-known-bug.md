@@ -5,16 +5,16 @@ A developer (a model) made the list from the pages, the tests and the runs below
 
 | End | First finds | Known bugs | Later finds | All |
 |---|--:|--:|--:|--:|
-| Fixed | 60 | 38 | 65 | 163 |
+| Fixed | 60 | 38 | 71 | 169 |
 | Refused | 1 | 23 | 1 | 25 |
-| Fixed in part | 10 | 36 | 27 | 73 |
-| Tried and failed | 1 | 10 | 0 | 11 |
-| No fix | 0 | 6 | 3 | 9 |
-| No fix, by one argument | 0 | 0 | 3 | 3 |
-| Not reached | 0 | 24 | 15 | 39 |
+| Fixed in part | 10 | 36 | 29 | 75 |
+| Tried and failed | 1 | 10 | 1 | 12 |
+| No fix | 0 | 6 | 4 | 10 |
+| No fix, by one argument | 0 | 0 | 2 | 2 |
+| Not reached | 0 | 24 | 14 | 38 |
 | Not checked | 0 | 3 | 2 | 5 |
 | No bug | 0 | 1 | 2 | 3 |
-| **All** | **72** | **141** | **118** | **331** |
+| **All** | **72** | **141** | **126** | **339** |
 
 A bug that was found twice has two rows. [The known issues](../../docs/known-issues.md) describe what is open today.
 
@@ -24,7 +24,7 @@ A bug that was found twice has two rows. [The known issues](../../docs/known-iss
 
 ## The table
 
-The last column is the finder's own program, run once on a release build of `23b594c7`, under Linux 7.3 on a very busy machine. Those programs are not in the repository, and an empty cell means that none was run.
+The last column is the finder's own program. Unless it says otherwise, that ran once on a release build of `23b594c7`, under Linux 7.3 on a very busy machine. Those programs are not in the repository, and an empty cell means that none was run for this list. None was run on the round's last commit.
 "Not seen" is weak evidence for a race.
 
 | | Bug | End | Reproducer |
@@ -38,7 +38,7 @@ The last column is the finder's own program, run once on a release build of `23b
 | history 1 | The end of a write is made twice. | [Fixed.](../bugs/a-landed-change-was-judged-again.md) | Not seen |
 | history 2 | A `rename` returns 0, and has not happened. | [Fixed.](../bugs/a-landed-change-was-judged-again.md) | Not seen |
 | history 3 | A create never returns after a takeover. | [Fixed.](../bugs/a-create-spun-after-a-takeover.md) | Not seen |
-| history 4 | A long read sees half of a write. | [Fixed in part.](../bugs/a-long-read-sees-half-a-write.md) A cached read may now mix, and so can one that stands still. | **Fires** through the page cache, in 6 reads of 200. Not seen with `O_RDWR`. |
+| history 4 | A long read sees half of a write. | [Fixed in part.](../bugs/a-long-read-sees-half-a-write.md) A cached read may now mix, and so can one that stands still. | **Fires** through the page cache, in 6 reads of 200, and at `15f29581` too. Not seen with `O_RDWR`. |
 | history 5 | A read-only close confirms no path. | [Fixed.](../bugs/a-confirmation-left-out-names.md) | Not seen |
 | history 6 | The removal of a file that is open elsewhere is undone. | [Fixed.](../bugs/a-confirmation-left-out-names.md) | Not seen |
 | history 7 | A write that succeeds is seen torn. | [Fixed in part.](../bugs/a-finished-write-was-seen-torn.md) Not without a margin of space, and a cached read may now mix. | **Fires** through the page cache. Not seen with `O_DIRECT`, in 60 kills. |
@@ -100,7 +100,7 @@ The last column is the finder's own program, run once on a release build of `23b
 | bounds 5 | The trash uses up the quotas, as in operator 9. | [Fixed.](../bugs/the-trash-used-up-the-quotas.md) | Not seen |
 | bounds 6 | Overwrites queue without bound. | [Fixed.](../bugs/work-grew-faster-than-its-job.md) | Not seen |
 | flakes A | The read gate breaks a write lease. | [Fixed in part.](../bugs/the-gate-breaks-a-write-lease.md) It stays for a lease that was taken a moment ago. | Not seen |
-| flakes B | A reader cannot exit in an outage, nor a killed writer behind it. | [Fixed in part.](../bugs/a-reader-could-not-end.md) The writer [still waits](../bugs/killed-writer-hangs-behind-a-read-ahead.md#if-the-reader-lives-on) for a page that a living job wants. | Not seen. **Fires** if the reader lives on. |
+| flakes B | A reader cannot exit in an outage, nor a killed writer behind it. | [Fixed in part.](../bugs/a-reader-could-not-end.md) The writer [still waits](../bugs/killed-writer-hangs-behind-a-read-ahead.md#if-the-reader-lives-on) for a page that a living job wants. | Not seen. It **fires** if the reader lives on, and no longer at `15f29581`. |
 | flakes E | A node without a group of fanotify serves without its gate. | [Refused.](../bugs/a-node-served-without-its-read-gate.md) | |
 | **The bugs that were known at `13624fb9`** | | | |
 | K1 | LIO's `fileio` confirms a write that has failed. | [Refused.](../bugs/lio-confirmed-a-failed-write.md) A cache that is hidden on purpose still passes. | |
@@ -164,12 +164,12 @@ The last column is the finder's own program, run once on a release build of `23b
 | K59 | Among over 65 nodes, cut links evict the sounder end. | [Not reached.](../bugs/a-survey-overlooked-newcomers-and-the-dead.md#what-is-left) | |
 | K60 | A shared directory jams on a slow network. | [Fixed in part.](../bugs/a-polled-directory-jams-on-a-slow-network.md#what-is-left) Moves of directories still take turns. | |
 | K61 | Ten takeovers a second stall shared directories. | [Not checked.](final-runs-6c2263db.md) That run was not repeated. | |
-| K62 | A takeover with 100,000 open files stalls all calls. | [Fixed in part.](../bugs/a-takeover-of-many-files-was-slow.md) It still takes seconds. | **Fires** on starved processors: 19 s. Two other runs took 10 s. |
+| K62 | A takeover with 100,000 open files stalls all calls. | [Fixed in part.](../bugs/a-takeover-of-many-files-was-slow.md) It still takes seconds. | **Fires** for an upgrade on starved processors: 19 s. A kill took 11 s, and an upgrade at `15f29581` 10 s. |
 | K63 | Searches of `/proc` take two cores. | [Not reached.](../bugs/searches-for-holders-starved-the-farm.md#what-is-left) | |
 | K64 | A job without a processor holds up its file. | [Not reached.](../bugs/a-starved-job-holds-up-a-file.md) | |
 | K65 | Overlapping truncates stall a mapped file. | [Not reached.](../bugs/fill-waits-for-a-truncate-that-waits-for-it.md) | |
 | K66 | A full thin disk blocks every recovery or mount. | [Tried and failed.](../bugs/a-full-disk-that-cannot-flush-stops-recovery.md#what-was-tried) That was before this round. | |
-| K67 | One far node slows the others' reads. | [Not reached.](promise-check-88b82143.md#earlier-testers-reproducers) | **Fires:** 7.7 s for 0.4 s |
+| K67 | One far node slows the others' reads. | [Not reached.](promise-check-88b82143.md#earlier-testers-reproducers) | **Fires:** 7.7 s for 0.4 s, and at `15f29581` too. |
 | K68 | One `msync` takes 3 s on Debian's kernels. | [Fixed.](../decisions/witnesses-of-dropped-pages.md#kernels-whose-splice-copies) | Ends at the refusal |
 | K69 | A silent node holds up files that it has only read. | [Tried and failed.](../bugs/a-write-waits-for-a-silent-reader.md#what-was-tried) That was before this round. | |
 | K70 | After a kill in an upgrade, each append takes 5 s. | [Fixed.](../bugs/false-failures-at-a-takeover.md) | Not seen |
@@ -218,7 +218,7 @@ The last column is the finder's own program, run once on a release build of `23b
 | K113 | A hard link's `rename` across a trash's edge says `EXDEV`. | [Not reached.](../bugs/a-hard-link-kept-a-file-out-of-the-trash.md) | |
 | K114 | A CHAP file and `umount -N` are misread. | [Fixed.](../bugs/the-operators-files-were-misread.md) | Not seen |
 | K115 | A listener on IPv6 makes root's tools refuse a disk. | [Not reached.](../bugs/disk-does-not-prove-itself.md#a-false-refusal) | |
-| K116 | The hour of faults makes half of its rate. | [Fixed in part.](an-hour-on-separate-machines.md) That hour made 39,618 a second, and failed in other ways. | |
+| K116 | The hour of faults makes half of its rate. | [Fixed in part.](an-hour-on-separate-machines.md) That hour of `farm` made 39,618 a second, and failed in other ways. [That of `torture`](the-hour-of-torture-at-23b594c7.md) was abandoned. | |
 | K117 | The rate falls to a quarter at 256 nodes. | [Fixed in part.](where-the-time-goes.md) It is level up to 256, and falls beyond. | |
 | K118 | Each small write waits for the disk. | [Tried and failed.](../decisions/round-trips-of-a-write.md) It makes 15 MiB/s, for an aim of 120. | |
 | K119 | `farm` makes twice MooseFS's rate, for an aim of three times. | [Tried and failed.](../bugs/the-watchdogs-weight-slowed-the-farm.md#what-it-gains) | |
@@ -340,7 +340,7 @@ The last column is the finder's own program, run once on a release build of `23b
 | [old SMB handles](a-tester-on-old-smb-handles.md) 1 | A save that keeps a backup is missed, and lost. | [Fixed.](../bugs/a-save-over-smb-read-back-the-old-version.md) | |
 | old SMB handles 2 | A program that rewrites its input loses both versions. | [Fixed in part.](../bugs/a-save-over-smb-read-back-the-old-version.md#what-is-left) One that calls `fstat`, as `sort` does, still loses them. | |
 | [the hour on separate machines](an-hour-on-separate-machines.md) 1 | Six reads end short as their mount is killed. | [No fix.](../bugs/a-cached-read-ends-short-before-an-error.md#why-only-linux-can-end-it) | |
-| the hour on separate machines 2 | Two shaky machines' nodes are fenced. | [Fixed.](../bugs/a-shaky-machine-was-fenced-early.md) That hour was not repeated. | |
+| the hour on separate machines 2 | Two shaky machines' nodes are fenced. | [Fixed.](../bugs/a-shaky-machine-was-fenced-early.md) [A second hour](the-hour-on-separate-machines-again.md) is to try that. | |
 | the hour on separate machines 3 | Calls take over 30 s on a starved machine. | [Fixed in part.](../bugs/a-starved-machine-held-up-the-farm.md) Others wait 15 s for it. Its own jobs are as slow as it is. | |
 | [requests at `23b594c7`](a-record-of-requests-at-23b594c7.md) 1 | On a nearly full volume, an overwrite waits for 1 s. | [Fixed.](../bugs/the-margin-stayed-lent.md) | |
 | requests at `23b594c7` 2 | In a shortage of threads, `getcwd` fails for good. | [Fixed in part.](../bugs/a-shortage-passed-for-a-mount-out-of-reach.md) It still does if descriptors are short too. | |
@@ -348,21 +348,29 @@ The last column is the finder's own program, run once on a release build of `23b
 | requests at `23b594c7` 4 | A `preadv` of two segments sees half of a write. | [Fixed in part.](../bugs/a-long-read-sees-half-a-write.md#two-segments-were-enough-and-a-scan-kept-writers-out) One of 64 or more still can. | |
 | requests at `23b594c7` 5 | After a takeover, `getcwd` is old for seconds. | [Fixed in part.](../bugs/a-successor-caught-up-on-one-directory-only.md) It still can be for a moment. | |
 | requests at `23b594c7` 6 | A scan keeps all writers out. | [Fixed.](../bugs/a-long-read-sees-half-a-write.md#two-segments-were-enough-and-a-scan-kept-writers-out) | |
-| [upgrades at `23b594c7`](upgrades-and-tools-at-23b594c7.md) 1 | After a removal and a kill, a quota says `EDQUOT` for a minute. | [Fixed in part.](../bugs/a-quota-refused-for-a-departed-nodes-deleted-files.md) The call waits for that minute instead. | |
+| [upgrades at `23b594c7`](upgrades-and-tools-at-23b594c7.md) 1 | After a removal and a kill, a quota says `EDQUOT` for a minute. | [Tried and failed.](../bugs/a-quota-refused-for-a-departed-nodes-deleted-files.md#what-is-left) The fix made the call wait for that minute, and was taken out. | |
 | upgrades at `23b594c7` 2 | So it does for a second after an unmount. | [Fixed.](../bugs/a-quota-refused-for-a-departed-nodes-deleted-files.md) | |
-| upgrades at `23b594c7` 3 | After a fence, deleted files push out the whole trash. | [Fixed in part.](../bugs/the-trash-went-for-spared-files.md) Small ones still can, and writers wait. | |
-| upgrades at `23b594c7` 4 | Without `--rejoin`, a death costs a part of the trash. | [Not reached.](../bugs/the-trash-went-for-spared-files.md) | |
-| upgrades at `23b594c7` 5 | With the first fix of 3, a writer waits for over a minute. | [Not reached.](../bugs/the-trash-went-for-spared-files.md#what-is-left) | |
+| upgrades at `23b594c7` 3 | After a fence, deleted files push out the whole trash. | [Fixed in part.](../bugs/the-trash-went-for-spared-files.md) They still can if no successor comes. | |
+| upgrades at `23b594c7` 4 | Without `--rejoin`, a death costs a part of the trash. | [Fixed.](../bugs/the-trash-went-for-spared-files.md#a-dead-nodes-ledger) | |
+| upgrades at `23b594c7` 5 | With the first fix of 3, a writer waits for over a minute. | [Fixed.](../bugs/the-trash-went-for-spared-files.md#fix) That form was taken out. | |
 | [clients at `23b594c7`](clients-and-programs-at-23b594c7.md) 1 | Over SMB, a link that was pointed elsewhere leads to the old file. | [Fixed.](../bugs/a-save-over-smb-read-back-the-old-version.md#more-ways-to-the-old-handle) | |
 | clients at `23b594c7` 2 | So does a name whose backup is open. | [Fixed.](../bugs/a-save-over-smb-read-back-the-old-version.md#more-ways-to-the-old-handle) | |
 | clients at `23b594c7` 3 | An NFS client puts old bytes back. | [No fix, by one argument.](../bugs/an-nfs-client-puts-old-bytes-back.md) | |
-| clients at `23b594c7` 4 | An SMB listing ends early at a cut. | [No fix, by one argument.](../bugs/an-smb-listing-ended-early.md#a-cut) | |
+| clients at `23b594c7` 4 | An SMB listing ends early at a cut. | [No fix.](../bugs/an-smb-listing-ended-early.md#a-cut) | |
 | clients at `23b594c7` 5 | One program's unlock over SMB ends another's lock. | [Fixed.](../bugs/a-workstations-lock-missed-jobs.md#another-programs-unlock-ended-the-flock) | |
 | clients at `23b594c7` 6 | A time that lies ahead hides changes over NFS. | [Fixed.](../bugs/a-time-ahead-hid-changes-over-nfs.md) | |
-| clients at `23b594c7` 7 | An SMB listing hides damage. | [Fixed in part.](../bugs/an-smb-listing-ended-early.md) It still leaves a damaged file out. | |
-| clients at `23b594c7` 8 | Over SMB, `cp` by a linked directory empties its source. | [Not reached.](../bugs/a-linked-directory-hides-that-two-files-are-one.md) | |
+| clients at `23b594c7` 7 | An SMB listing hides damage. | [Fixed in part.](../bugs/an-smb-listing-ended-early.md) It can still leave out a link to a damaged file. | |
+| clients at `23b594c7` 8 | Over SMB, `cp` by a linked directory empties its source. | [Fixed.](../bugs/a-linked-directory-hides-that-two-files-are-one.md) | |
 | [fixes at `15f29581`](a-tester-on-the-fixes-at-15f29581.md) 1 | `mmap` with `MAP_POPULATE` never returns at damage. | [No fix, by one argument.](../bugs/a-populated-mapping-never-returns-at-damage.md) | |
-| fixes at `15f29581` 2 | A trial for the trash freed a file that was open. | [Fixed.](../bugs/the-trash-went-for-spared-files.md) It is in no release. | |
+| fixes at `15f29581` 2 | A fix for the trash frees a file that is open. | [Fixed.](../bugs/the-trash-went-for-spared-files.md#fix) That form was taken out. | |
+| fixes at `15f29581` 3 | With the next form, a writer on a thin disk waits for 65 s. | [Fixed.](../bugs/the-trash-went-for-spared-files.md#fix) The tester's program waited 21 s afterwards. No test shows it. | |
+| [gateways after `23b594c7`](second-readings-and-gateways-after-23b594c7.md) 1 | An SMB copy onto a moved file empties it. | [Fixed.](../bugs/a-save-over-smb-read-back-the-old-version.md#more-ways-to-the-old-handle) | |
+| gateways after `23b594c7` 2 | An `flock` over SMB outlasts a child that has inherited it. | [Not reached.](../bugs/linuxs-smb-client-unlocks-too-soon.md#at-anothers-close) It came with the fix of a lost lock. | |
+| gateways after `23b594c7` 3 | A removed name takes a write, while its file is open under another. | [Not reached.](../bugs/a-save-over-smb-read-back-the-old-version.md#what-is-left) | |
+| gateways after `23b594c7` 4 | With nested shares, a good name says `EBADF`. | [Fixed.](../bugs/a-save-over-smb-read-back-the-old-version.md#more-ways-to-the-old-handle) | |
+| gateways after `23b594c7` 5 | An SMB save just after a job's empties the new file. | [Fixed in part.](../bugs/a-save-over-smb-read-back-the-old-version.md#what-is-left) After a job's delete it still fails, and leaves an empty file. | |
+| gateways after `23b594c7` 6 | A rotated log gives errors over SMB. | [Fixed in part.](../bugs/a-save-over-smb-read-back-the-old-version.md#more-ways-to-the-old-handle) It still does under its new name. | |
+| [the hour of `torture`](the-hour-of-torture-at-23b594c7.md) 1 | Renames wait for over 30 s, and the hour is abandoned. | [Fixed in part.](../bugs/renames-of-directories-queue-for-one-turn.md#under-overload) They still can on an overloaded machine. | |
 
 ## The older reproducers
 
