@@ -41,8 +41,8 @@ The last column is the finder's own program. Unless it says otherwise, that ran 
 | history 4 | A long read sees half of a write. | [Fixed in part.](../bugs/a-long-read-sees-half-a-write.md) A cached read may now mix, and so can one that stands still. | **Fires** through the page cache, in 6 reads of 200, and at `15f29581` too. Not seen with `O_RDWR`. |
 | history 5 | A read-only close confirms no path. | [Fixed.](../bugs/a-confirmation-left-out-names.md) | Not seen |
 | history 6 | The removal of a file that is open elsewhere is undone. | [Fixed.](../bugs/a-confirmation-left-out-names.md) | Not seen |
-| history 7 | A write that succeeds is seen torn. | [Fixed in part.](../bugs/a-finished-write-was-seen-torn.md) Not without a margin of space, and a cached read may now mix. | **Fires** through the page cache. Not seen with `O_DIRECT`, in 60 kills. |
-| history 8 | A mount dies if its old journal is unreadable for a while. | [Fixed.](../bugs/a-read-error-at-a-takeover-ended-the-mount.md) | Not seen, but **fires** if the error lasts 50 s. Neither does with the fix. |
+| history 7 | A write that succeeds is seen torn. | [Fixed in part.](../bugs/a-finished-write-was-seen-torn.md) It stays without a margin of space, and a cached read may now mix. | **Fires** through the page cache. Not seen with `O_DIRECT`, in 60 kills. |
+| history 8 | A mount dies if its old journal is unreadable for a while. | [Fixed.](../bugs/a-read-error-at-a-takeover-ended-the-mount.md) | Not seen, but **fires** if the error lasts 50 s. With the fix it does not. |
 | history 9 | A repeated change trips over itself. | [Fixed.](../bugs/a-landed-change-was-judged-again.md) | Not seen |
 | history 10 | A change of a job's own name says `EIO`. | [Fixed.](../bugs/a-landed-change-was-judged-again.md) | Not seen |
 | operator 1 | A slow node gets the trash deleted. | [Fixed.](../bugs/an-estimate-emptied-the-trash.md) | Not seen |
