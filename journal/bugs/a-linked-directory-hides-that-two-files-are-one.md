@@ -17,7 +17,7 @@ It took no link to a directory. A job's `mv v1 v2` had the same effect on a work
 **Fix.** For Linux's client, the fraction of the second of a directory's birth is a counter (`births.c` in [the module](../decisions/gateway-modules.md)). That client is known by the process numbers in its requests.
 With the real client, seven ways to a second name now keep the numbers, with Samba 4.17 and 4.22, and `cp` refuses.
 
-**Cost.** That fraction is made up on Linux workstations. By reading, a program whose directory a job has moved no longer follows it once the old name and then the new one have been looked up.
+**Cost.** That fraction is made up on Linux workstations. A program there whose directory a job has moved gets `ENOENT` until it enters that again. Before, that also ended if another program happened to look up the old name, and then the new one.
 The counter has ten million values, so one in that many second names still ends the numbers.
 
 **What it uncovered.** Two paths now lead to one of the client's inodes. A viewer had `v1/g` open, and a save there renamed `latest/g` to a backup. The module let the viewer's handle follow that rename, though its client did not.
