@@ -21,4 +21,4 @@ A successor inherits nothing. A node that is fenced at its first stall cannot te
 
 ## Cost
 
-In those five minutes the node's death takes as long as without `--rejoin`: 0.7 s if it is killed, and 1.5 to 3 s if it falls silent. A first stall of over 350 ms still gets it fenced.
+In those five minutes the node's death takes as long as without `--rejoin`: 0.7 s if it is killed, and 1.5 to 3 s if it falls silent. A first stall of over 350 ms still gets it fenced, as it did twice in [a second hour](../checks/the-hour-on-separate-machines-again.md).

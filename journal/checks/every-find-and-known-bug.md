@@ -218,7 +218,7 @@ The last column is the finder's own program. Unless it says otherwise, that ran 
 | K113 | A hard link's `rename` across a trash's edge says `EXDEV`. | [Not reached.](../bugs/a-hard-link-kept-a-file-out-of-the-trash.md) | |
 | K114 | A CHAP file and `umount -N` are misread. | [Fixed.](../bugs/the-operators-files-were-misread.md) | Not seen |
 | K115 | A listener on IPv6 makes root's tools refuse a disk. | [Not reached.](../bugs/disk-does-not-prove-itself.md#a-false-refusal) | |
-| K116 | The hour of faults makes half of its rate. | [Fixed in part.](an-hour-on-separate-machines.md) That hour of `farm` made 39,618 a second, and failed in other ways. [That of `torture`](the-hour-of-torture-at-23b594c7.md) was abandoned. | |
+| K116 | The hour of faults makes half of its rate. | [Fixed in part.](the-hour-on-separate-machines-again.md) That hour of `farm` made 39,495 a second, and failed in other ways. [That of `torture`](the-hour-of-torture-at-23b594c7.md) was abandoned. | |
 | K117 | The rate falls to a quarter at 256 nodes. | [Fixed in part.](where-the-time-goes.md) It is level up to 256, and falls beyond. | |
 | K118 | Each small write waits for the disk. | [Tried and failed.](../decisions/round-trips-of-a-write.md) It makes 15 MiB/s, for an aim of 120. | |
 | K119 | `farm` makes twice MooseFS's rate, for an aim of three times. | [Tried and failed.](../bugs/the-watchdogs-weight-slowed-the-farm.md#what-it-gains) | |
@@ -340,8 +340,8 @@ The last column is the finder's own program. Unless it says otherwise, that ran 
 | [old SMB handles](a-tester-on-old-smb-handles.md) 1 | A save that keeps a backup is missed, and lost. | [Fixed.](../bugs/a-save-over-smb-read-back-the-old-version.md) | |
 | old SMB handles 2 | A program that rewrites its input loses both versions. | [Fixed in part.](../bugs/a-save-over-smb-read-back-the-old-version.md#what-is-left) One that calls `fstat`, as `sort` does, still loses them. | |
 | [the hour on separate machines](an-hour-on-separate-machines.md) 1 | Six reads end short as their mount is killed. | [No fix.](../bugs/a-cached-read-ends-short-before-an-error.md#why-only-linux-can-end-it) | |
-| the hour on separate machines 2 | Two shaky machines' nodes are fenced. | [Fixed.](../bugs/a-shaky-machine-was-fenced-early.md) [A second hour](the-hour-on-separate-machines-again.md) is to try that. | |
-| the hour on separate machines 3 | Calls take over 30 s on a starved machine. | [Fixed in part.](../bugs/a-starved-machine-held-up-the-farm.md) Others wait 15 s for it. Its own jobs are as slow as it is. | |
+| the hour on separate machines 2 | Two shaky machines' nodes are fenced. | [Fixed.](../bugs/a-shaky-machine-was-fenced-early.md) None was in [a second hour](the-hour-on-separate-machines-again.md), but two were at their first stall, as in crowds 2. | |
+| the hour on separate machines 3 | Calls take over 30 s on a starved machine. | [Fixed in part.](../bugs/a-starved-machine-held-up-the-farm.md) Others wait 15 s for it. Its own jobs are as slow as it is, and [have waited for minutes](the-hour-on-separate-machines-again.md). | |
 | [requests at `23b594c7`](a-record-of-requests-at-23b594c7.md) 1 | On a nearly full volume, an overwrite waits for 1 s. | [Fixed.](../bugs/the-margin-stayed-lent.md) | |
 | requests at `23b594c7` 2 | In a shortage of threads, `getcwd` fails for good. | [Fixed in part.](../bugs/a-shortage-passed-for-a-mount-out-of-reach.md) It still does if descriptors are short too. | |
 | requests at `23b594c7` 3 | One starved node never gives way. | [Fixed.](../bugs/a-starved-machine-held-up-the-farm.md#two-gaps) | |
