@@ -235,6 +235,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [The runs after 2d18e68b](checks/runs-after-2d18e68b.md)
 - [The runs after 5d4ea73c](checks/runs-after-5d4ea73c.md)
 - [The hour of `torture` at 23b594c7](checks/the-hour-of-torture-at-23b594c7.md)
+- [The final runs after 23b594c7](checks/final-runs-after-23b594c7.md)
 - [The hour on separate machines, again](checks/the-hour-on-separate-machines-again.md)
 - [Speeds at `01d1594c`](checks/speeds-at-01d1594c.md)
 - [What the fixes since 0.2.0 cost](checks/speeds-at-f79cf607.md)
@@ -254,6 +255,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A racing rename of a directory said `ESTALE`](bugs/a-racing-rename-said-estale.md)
 - [A counter that could not be read stayed zero](bugs/an-unread-counter-stayed-zero.md)
 - [Renames of directories queue for one turn](bugs/renames-of-directories-queue-for-one-turn.md)
+- [Two tests of racing renames fail on a starved machine](bugs/a-repeated-rename-was-missed-under-starvation.md)
 - [Overload outlasts the verdict](bugs/overload-outlasts-the-verdict.md)
 - [What was unreadable was taken for corrupt](bugs/unreadable-was-taken-for-corrupt.md)
 - [Two nodes took one slot on LIO](bugs/two-nodes-took-one-slot-on-lio.md)

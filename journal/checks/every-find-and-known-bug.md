@@ -11,10 +11,10 @@ A developer (a model) made the list from the pages, the tests and the runs below
 | Tried and failed | 1 | 10 | 1 | 12 |
 | No fix | 0 | 6 | 4 | 10 |
 | No fix, by one argument | 0 | 0 | 2 | 2 |
-| Not reached | 0 | 24 | 14 | 38 |
+| Not reached | 0 | 24 | 16 | 40 |
 | Not checked | 0 | 3 | 2 | 5 |
 | No bug | 0 | 1 | 2 | 3 |
-| **All** | **72** | **141** | **126** | **339** |
+| **All** | **72** | **141** | **128** | **341** |
 
 A bug that was found twice has two rows. [The known issues](../../docs/known-issues.md) describe what is open today.
 
@@ -24,7 +24,7 @@ A bug that was found twice has two rows. [The known issues](../../docs/known-iss
 
 ## The table
 
-The last column is the finder's own program. Unless it says otherwise, that ran once on a release build of `23b594c7`, under Linux 7.3 on a very busy machine. Those programs are not in the repository, and an empty cell means that none was run for this list. None was run on the round's last commit.
+The last column is the finder's own program. Unless it says otherwise, that ran once on a release build of `23b594c7`, under Linux 7.3 on a very busy machine. Those programs are not in the repository, and an empty cell means that none was run for this list. All ran [again on the final code](final-runs-after-23b594c7.md#the-reproducers).
 "Not seen" is weak evidence for a race.
 
 | | Bug | End | Reproducer |
@@ -371,6 +371,8 @@ The last column is the finder's own program. Unless it says otherwise, that ran 
 | gateways after `23b594c7` 5 | An SMB save just after a job's empties the new file. | [Fixed in part.](../bugs/a-save-over-smb-read-back-the-old-version.md#what-is-left) After a job's delete it still fails, and leaves an empty file. | |
 | gateways after `23b594c7` 6 | A rotated log gives errors over SMB. | [Fixed in part.](../bugs/a-save-over-smb-read-back-the-old-version.md#more-ways-to-the-old-handle) It still does under its new name. | |
 | [the hour of `torture`](the-hour-of-torture-at-23b594c7.md) 1 | Renames wait for over 30 s, and the hour is abandoned. | [Fixed in part.](../bugs/renames-of-directories-queue-for-one-turn.md#under-overload) They still can on an overloaded machine. | |
+| [the last runs](final-runs-after-23b594c7.md) 1 | On a starved machine, an open file keeps its old path. | [Not reached.](../bugs/a-repeated-rename-was-missed-under-starvation.md#an-open-file-keeps-its-old-path) | |
+| the last runs 2 | There, a racing rename says `ESTALE`. | [Not reached.](../bugs/a-repeated-rename-was-missed-under-starvation.md#a-rename-says-estale) | |
 
 ## The older reproducers
 
